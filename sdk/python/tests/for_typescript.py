@@ -22,6 +22,8 @@ graphs["sending"] = (
     .add_conditional_edges(START, lambda _: [Send("echo", "one"), Send("echo", "two")])
     .compile(checkpointer=saver, interrupt_before=["echo"])
 )
+paying = chat(lambda _: say(f"pay? {interrupt('pay?')}"), lambda _: say(f"receipt? {interrupt('receipt?')}"))
+graphs["paying"] = chat(paying.compile()).compile(checkpointer=saver)
 
 
 def joining(defer):

@@ -1,13 +1,13 @@
 // The two packages' savers on the same threads. It needs the Python package's environment on the PATH.
 
-import { dev, newOwner } from "./harness.js"; // first, since it turns tracing off
+import { dev, newOwner, openBug } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { AIMessage, HumanMessage, ToolMessage } from "@langchain/core/messages";
-import { Command, emptyCheckpoint, interrupt, Send, START } from "@langchain/langgraph";
+import { Annotation, Command, emptyCheckpoint, interrupt, Send, START, StateGraph } from "@langchain/langgraph";
 import { StaleEpochError } from "@lanternway/lethe";
 import { LetheSaver } from "@lanternway/lethe/langgraph";
 import { answer, chat, collect, on, say, STATES, texts } from "./chat.js";
@@ -202,4 +202,130 @@ test("a thread with a channel that JavaScript lacks is refused", async () => {
   const id = newId();
   await python(`texts(graphs["transcript"].invoke(say("hi"), on("${id}")))`);
   await assert.rejects(saver.getTuple(on(id)), /TranscriptChannel/);
+});
+
+test("a subgraph's second answer never goes to its first question", async () => {
+  const ask = (question) => () => say(`${question} ${interrupt(question)}`);
+  const graph = chat([chat([ask("pay?"), ask("receipt?")]).compile()]).compile({ checkpointer: saver });
+  const paying = (id, input, more = "") => `graphs["paying"].invoke(${input}, on("${id}")${more})`;
+  const refusals = {
+    exit: (id) => paying(id, `Command(resume="no")`, `, durability="exit"`),
+    byId: (id) => paying(id, `Command(resume={${paying(id, "None")}["__interrupt__"][0].id: "no"})`),
+  };
+  for (const refusal of Object.values(refusals)) {
+    const id = newId();
+    await graph.invoke(say("book it"), on(id));
+    await python(refusal(id));
+    for (const config of [on(id), (await graph.getState(on(id))).config])
+      await assert.rejects(graph.invoke(new Command({ resume: "yes" }), config), /earlier question/);
+    assert.deepEqual(await python(`texts(${paying(id, `Command(resume="yes")`)})`), [
+      "book it",
+      "pay? no",
+      "receipt? yes",
+    ]);
+  }
+});
+
+test("of two first answers at once, only one language's is taken", async () => {
+  const graph = chat([() => say(interrupt("where?") + interrupt("when?"))]).compile({ checkpointer: saver });
+  for (let round = 0; round < 10; round++) {
+    const id = newId();
+    await graph.invoke(say("book it"), on(id));
+    const outcomes = await Promise.all([
+      python(`texts(graphs["twice"].invoke(Command(resume="Porto"), on("${id}")))`),
+      graph.invoke(new Command({ resume: "Lisbon" }), on(id)).then(texts, String),
+    ]);
+    assert.equal(outcomes.filter((outcome) => /ConflictError/.test(outcome)).length, 1);
+  }
+});
+
+test("the other language reruns a step only until it has an answer", async () => {
+  const graph = chat([() => say(interrupt("where?") + interrupt("when?"))]).compile({ checkpointer: saver });
+  const inJavaScript = (id, resume) =>
+    graph.invoke(resume ? new Command({ resume }) : null, on(id)).then(texts, String);
+  const inPython = (id, resume) =>
+    python(`texts(graphs["twice"].invoke(${resume ? `Command(resume="${resume}")` : "None"}, on("${id}")))`);
+  for (const [first, other] of [
+    [inJavaScript, inPython],
+    [inPython, inJavaScript],
+  ]) {
+    const id = newId();
+    await graph.invoke(say("book it"), on(id));
+    assert.deepEqual(await other(id), ["book it"]);
+    await first(id, "Lisbon");
+    assert.match(String(await other(id)), /ConflictError.*earlier question/);
+    assert.deepEqual(await first(id, " today"), ["book it", "Lisbon today"]);
+  }
+});
+
+const ODD_MESSAGES = `[
+  ToolMessage("", tool_call_id="1", id="set", artifact={"seats": {12}, "far": float("inf"), 5: 1.0}),
+  ToolMessage("", tool_call_id="2", id="bytes", artifact=b"\\x89PNG"),
+  HumanMessage("\\ufeff" + "name,seat " * 30, id="mark"),
+  AIMessage("", id="lc", tool_calls=[{"id": "3", "name": "head", "args": {"lc": 12}}]),
+]`.replaceAll("\n", "");
+
+const startsWithOddMessages = (id) =>
+  python(`repr(saver.get(on("${id}"))["channel_values"]["messages"][:4]) == repr(${ODD_MESSAGES})`);
+
+test("JavaScript's turns leave Python's messages as they are, also through a subgraph that waits", async () => {
+  const [id, waiting] = [newId(), chat([() => say(interrupt("sure?"))]).compile()];
+  await python(`texts(graphs["plain"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
+  const state = await chat().compile({ checkpointer: saver }).invoke(say("thanks"), on(id));
+  assert.equal(texts(state)[2][0], "\ufeff");
+  assert.ok(await startsWithOddMessages(id));
+  const graph = chat([waiting]).compile({ checkpointer: saver });
+  await graph.invoke(say("book it"), on(id));
+  assert.equal(texts(await graph.invoke(new Command({ resume: "yes" }), on(id))).at(-1), "yes");
+  assert.ok(await startsWithOddMessages(id));
+});
+
+openBug("a snapshot of a DeltaChannel leaves Python's messages as they are", /has changed them/, async () => {
+  const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
+  await python(`texts(graphs["delta"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
+  for (let turn = 0; turn < 5; turn++) await graph.invoke(say("thanks"), on(id));
+  const first = `graphs["delta"].get_state(on("${id}")).values["messages"][0]`;
+  assert.ok(await python(`${first}.artifact["seats"] == {12}`), "JavaScript has changed them");
+});
+
+/** Gives a graph of one step, whose channels take any value. */
+const changing = (node) =>
+  new StateGraph(Annotation.Root({ value: Annotation(), said: Annotation() }))
+    .addNode("step", node)
+    .addEdge(START, "step")
+    .compile({ checkpointer: saver });
+
+const valueIn = (id) => `saver.get(on("${id}"))["channel_values"]["value"]`;
+
+test("a change that serializes like Python's value is saved", async () => {
+  const id = newId();
+  await python(`save(saver, on("${id}"), value=[{"limit": float("inf")}, {"limit": float("-inf")}])`);
+  await changing(({ value }) => ({ value: [{ limit: null }, value[1]] })).invoke({ said: "go" }, on(id));
+  assert.equal(await python(`repr(${valueIn(id)})`), "[{'limit': None}, {'limit': -inf}]");
+});
+
+test("JavaScript never saves an integer that it has rounded", async () => {
+  const id = newId();
+  await python(`save(saver, on("${id}"), value={"id": 1234567890123456789, "time": 1700000000000})`);
+  const quoting = changing(({ value }) => ({ said: `1234567890123456789 at ${value.time + 1}` }));
+  assert.equal((await quoting.invoke({ said: "go" }, on(id))).said, "1234567890123456789 at 1700000000001");
+  for (const durability of ["sync", "async", "exit"]) {
+    const paying = changing(({ value }) => ({ value: { ...value, paid: true } }));
+    await assert.rejects(paying.invoke({ said: "pay" }, { ...on(id), durability }), /rounds to 1234567890123456800/);
+  }
+  assert.equal(await python(`str(${valueIn(id)}["id"])`), "1234567890123456789");
+});
+
+test("Python's turns leave JavaScript's messages as they are, whatever their numbers", async () => {
+  const [id, graph] = [newId(), chat().compile({ checkpointer: saver })];
+  const call = { id: "1", name: "pay", args: { wei: 1e20, unit: { lc: 12 } } };
+  const usage_metadata = { input_tokens: 1, output_tokens: undefined, total_tokens: NaN };
+  await graph.invoke({ messages: [new AIMessage({ content: "", tool_calls: [call], usage_metadata })] }, on(id));
+  const before = (await graph.getState(on(id))).values.messages;
+  const turn = `graphs["plain"].invoke(say("hello"), on("${id}"))`;
+  assert.equal(
+    await python(`repr(${turn}["messages"][0].tool_calls[0]["args"])`),
+    "{'wei': 1e+20, 'unit': {'lc': 12}}",
+  );
+  assert.deepEqual((await graph.getState(on(id))).values.messages.slice(0, 2), before);
 });

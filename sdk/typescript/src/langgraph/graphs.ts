@@ -19,7 +19,7 @@ export class GraphCall {
 
   constructor(
     readonly outer: GraphCall | undefined,
-    readonly purpose: "run" | "resume" | "update" | "state",
+    readonly purpose: "run" | "rerun" | "resume" | "update" | "state",
     readonly runId?: string,
   ) {}
 
@@ -77,6 +77,11 @@ async function namesEndedTask(graph: Graph, config: RunnableConfig | undefined):
 
 type Input = { lg_name?: string; resume?: unknown } | null | undefined;
 
+function purposeOf(input: Input): GraphCall["purpose"] {
+  if (input != null && input.lg_name !== "Command") return "run";
+  return input?.resume == null ? "rerun" : "resume";
+}
+
 export interface Graph {
   checkpointer?: unknown;
   /** Every run goes through it. In a chain that streams, none goes through `stream`. */
@@ -90,8 +95,7 @@ export interface Graph {
 export function noteCalls(graphs: Graph): void {
   const { _streamIterator, bulkUpdateState, getState, getStateHistory } = graphs;
   graphs._streamIterator = function (input, config) {
-    const purpose = input?.lg_name === "Command" && input.resume != null ? "resume" : "run";
-    const call = new GraphCall(currentCall(), purpose, runIdOf(config) ?? currentCall()?.runId);
+    const call = new GraphCall(currentCall(), purposeOf(input), runIdOf(config) ?? currentCall()?.runId);
     const mayBeLent = !!call.outer || !!config?.configurable?.__pregel_checkpointer;
     const readsNothing = this.checkpointer === false || (!this.checkpointer && !mayBeLent);
     if (readsNothing) call.begins();

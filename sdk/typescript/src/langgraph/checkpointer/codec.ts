@@ -6,7 +6,7 @@ import type { SerializerProtocol } from "@langchain/langgraph-checkpoint";
 import { Encoder } from "@msgpack/msgpack";
 import * as messages from "./messages.js";
 import { decode } from "./msgpack.js";
-import { PYTHON_TYPES } from "./python.js";
+import { PYTHON_TYPES, type Rounded } from "./python.js";
 
 /** An object as a serializer has written it. */
 export type Typed = [type: string, data: Uint8Array];
@@ -23,7 +23,25 @@ export class Codec {
   constructor(
     private readonly serde: SerializerProtocol,
     private readonly isStock: boolean,
+    private readonly rounded: Rounded = new Set(),
   ) {}
+
+  /** Gives one that notes there which of Python's integers it has rounded. */
+  noting(rounded: Rounded): Codec {
+    return new Codec(this.serde, this.isStock, rounded);
+  }
+
+  /** Throws if an item would store such a number in place of Python's. */
+  refuseRounded(items: Typed[]): void {
+    if (this.rounded.size === 0) return;
+    const refuse = (_: string, value: unknown) => {
+      if (typeof value !== "number" || !this.rounded.has(value)) return value;
+      throw new RangeError(
+        `Python has saved an integer that JavaScript rounds to ${value}; run this step in Python, or keep it as a text`,
+      );
+    };
+    for (const [type, data] of items) if (type === "json") JSON.parse(utf8.decode(data), refuse);
+  }
 
   async dump(value: unknown): Promise<Typed> {
     const [type, data] = await this.serde.dumpsTyped(value);
@@ -38,7 +56,7 @@ export class Codec {
 
   async load([type, data]: Typed): Promise<unknown> {
     if (isNothing(type, data)) return undefined; // as an older saver stored it
-    if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data);
+    if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data, this.rounded);
     return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
   }
 

@@ -1,12 +1,12 @@
 // MessagePack with any key. Its library refuses three, which it could not assign safely, but a state may well have them.
 
 import { Buffer } from "node:buffer";
-import { decode as decodeSafeKeys, type ExtensionCodecType } from "@msgpack/msgpack";
+import { decode as decodeSafeKeys, type DecoderOptions } from "@msgpack/msgpack";
 
 const STAND_INS = new Map(["__proto__", "constructor", "prototype"].map((key) => [key, `\0${key}`]));
 const ORIGINALS = new Map([...STAND_INS].map(([key, standIn]) => [standIn, key]));
 
-export function decode(data: Uint8Array, extensionCodec?: ExtensionCodecType<undefined>): unknown {
+export function decode(data: Uint8Array, options?: DecoderOptions): unknown {
   let hasStandIns = false;
   const keyDecoder = {
     canBeCached: () => true,
@@ -16,7 +16,7 @@ export function decode(data: Uint8Array, extensionCodec?: ExtensionCodecType<und
       return STAND_INS.get(key) ?? key;
     },
   };
-  const value = decodeSafeKeys(data, { extensionCodec, keyDecoder, mapKeyConverter: String });
+  const value = decodeSafeKeys(data, { ...options, keyDecoder, mapKeyConverter: String });
   return hasStandIns ? restored(value) : value;
 }
 

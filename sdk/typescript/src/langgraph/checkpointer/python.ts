@@ -1,26 +1,52 @@
 // Reads the objects that the serializer of Python's LangGraph has written.
 
+import { Buffer } from "node:buffer";
 import * as messages from "@langchain/core/messages";
 import { DeltaSnapshot } from "@langchain/langgraph-checkpoint";
-import type { ExtensionCodecType } from "@msgpack/msgpack";
+import { ExtData, type ExtensionCodecType } from "@msgpack/msgpack";
 import { decode } from "./msgpack.js";
 
 const [NUMPY_ARRAY, DELTA_SNAPSHOT] = [6, 7];
 
 type Fields = Record<string, unknown>;
 
-const extensionCodec: ExtensionCodecType<undefined> = {
+/** The numbers that integers beyond 2^53 were read as. */
+export type Rounded = Set<number>;
+
+const BYTE_ORDER_MARK = "\ufeff";
+
+const extensions = (rounded: Rounded): ExtensionCodecType<undefined> => ({
   tryToEncode: () => null,
   decode(data, code) {
-    if (code === DELTA_SNAPSHOT) return new DeltaSnapshot(unpack(data));
+    if (code === DELTA_SNAPSHOT) return new DeltaSnapshot(unpack(data, rounded));
     if (code >= NUMPY_ARRAY)
       throw new TypeError(`the thread has a Python object of kind ${code}, such as an array of NumPy`);
-    return instance(...(unpack(data) as [string, string, unknown]));
+    return instance(...(unpack(data, rounded) as [string, string, unknown]));
   },
-};
+});
 
-/** The bytes are copied, since those of a value would be views of them. */
-const unpack = (data: Uint8Array): unknown => decode(new Uint8Array(data), extensionCodec);
+function unpack(data: Uint8Array, rounded: Rounded): unknown {
+  const bytes = new Uint8Array(data); // a copy, since those of a value would be views of them
+  const value = decode(bytes, { extensionCodec: extensions(rounded), useBigInt64: true });
+  // The library drops that mark from the start of a long text.
+  const hasMark = Buffer.from(bytes.buffer).includes(BYTE_ORDER_MARK);
+  return mended(value, hasMark ? decode(bytes, { rawStrings: true }) : undefined, rounded);
+}
+
+/** Makes numbers of its bigints, in place. Raw is the same value with bytes for its texts, if those are needed. */
+function mended(value: unknown, raw: unknown, rounded: Rounded): unknown {
+  if (typeof value === "string" && raw instanceof Uint8Array) return Buffer.from(raw).toString();
+  if (typeof value === "bigint") {
+    const number = Number(value);
+    if (String(number) !== String(value)) rounded.add(number);
+    return number;
+  }
+  const isPlain = Array.isArray(value) || (!!value && Object.getPrototypeOf(value) === Object.prototype);
+  if (!isPlain) return value;
+  const [parts, rawParts] = [value as Fields, raw instanceof ExtData ? undefined : (raw as Fields | undefined)];
+  for (const key of Object.keys(parts)) parts[key] = mended(parts[key], rawParts?.[key], rounded);
+  return value;
+}
 
 /** What has no like in JavaScript stays the arguments that would make it: a model's fields, or a time's text. */
 function instance(module: string, name: string, args: unknown): unknown {
@@ -46,7 +72,7 @@ function message(name: string, fields: Fields): unknown {
   return make ? new make(Object.fromEntries(given)) : fields;
 }
 
-export const PYTHON_TYPES = new Map<string, (data: Uint8Array) => unknown>([
+export const PYTHON_TYPES = new Map<string, (data: Uint8Array, rounded: Rounded) => unknown>([
   ["msgpack", unpack],
   ["null", () => null],
   ["bytearray", (data) => new Uint8Array(data)],

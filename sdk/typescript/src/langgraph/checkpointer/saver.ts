@@ -22,6 +22,7 @@ import { currentCall, type GraphCall, ownerKeys } from "../graphs.js";
 import { noteClient } from "../node-cache.js";
 import { refuseOthers, TTL_OPTIONS } from "../options.js";
 import { Registration } from "../registry.js";
+import * as answers from "./answers.js";
 import { labelsOf, latestThreads, type Listed } from "./catalog.js";
 import { waitPast } from "./clocks.js";
 import { Codec } from "./codec.js";
@@ -130,14 +131,17 @@ export class LetheSaver extends BaseCheckpointSaver {
     const call = currentCall();
     const begins = call?.begins();
     const { thread, ns, id, given } = await this.#place(config, call?.root?.owner);
-    const resumes = call?.purpose === "resume" && !ns && !given.__pregel_task_id;
+    const isRoot = !ns && !given.__pregel_task_id;
+    const resumes = isRoot && call?.purpose === "resume";
+    const reruns = isRoot && call?.purpose === "rerun" && !id; // from a named checkpoint, all is asked again
     let head: Head | undefined, found: CheckpointTuple | false | undefined;
     while (!found && (head = await this.#find(thread, ns, id, call))) found = await load(thread, head);
     if (call && begins) thread.visit?.beginFor(call);
     if (call?.purpose === "state") await this.#checkNested(call, thread, head);
     if (head && found) {
       if (!(ns || id) || !thread.known.anchor) thread.known.anchor = nameIn(head.record);
-      if (begins && resumes && !id) await writes.checkAnsweredHere(thread, head.writes);
+      if (begins && resumes) await answers.claim(thread, head, tagOf(config));
+      if (begins && reruns) await answers.check(thread, head);
       return found;
     }
     await this.#template?.checkNoNamesake(this.client, thread.owner, thread.namespace);

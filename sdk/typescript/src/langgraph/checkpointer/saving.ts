@@ -84,10 +84,12 @@ async function recordsOf(thread: Thread, step: Step, parent: Parent, needs: stri
   // A copy has values that are neither new nor its parent's. A thread's first input has only those that are new.
   const isFirstInput = !parent.id && metadata.source === "input";
   const changed = Object.keys(given).filter((name) => !own.values.has(name) && !(isFirstInput && isOld(name)));
+  const root = thread.known.last.get(""); // from which a subgraph has its first values
+  const sourceOf = (name: string) => (parent.values.get(name)?.items.length ? parent : root)?.values.get(name);
   // Nodes may change all of it in place, so nothing waits before it is serialized.
   const [content, ...dumped] = await Promise.all([
     thread.codec.dumpAll([bare, metadata]),
-    ...changed.map((name) => values.dump(thread.codec, given[name])),
+    ...changed.map((name) => values.dump(thread.codec, given[name], sourceOf(name))),
   ]);
 
   const puts: Put[] = [];

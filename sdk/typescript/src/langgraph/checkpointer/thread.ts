@@ -12,6 +12,7 @@ import { currentGuard } from "../current.js";
 import { type Codec, pack, unpack } from "./codec.js";
 import { asSaved, emptied, type Fields, RUN, type Stored } from "./fields.js";
 import type { Place } from "./placement.js";
+import type { Rounded } from "./python.js";
 import type { Value } from "./values.js";
 import { Visit } from "./visits.js";
 
@@ -60,6 +61,7 @@ class Known {
   readonly last = new Map<string, Parent>();
   /** By graph and checkpoint, the channels that each record of writes is for. */
   readonly writes = new Map<string, Map<string, string[]>>();
+  readonly rounded: Rounded = new Set();
   /** The guard knows nothing of expiry. So a save without a parent needs the run's latest checkpoint to live. */
   anchor?: t.Check;
 }
@@ -90,17 +92,12 @@ export class Thread {
     { owner, label }: Place,
     readonly address: { thread_id: string },
   ) {
-    [this.client, this.codec, this.#lifetime, this.owner, this.namespace] = [
-      client,
-      codec,
-      lifetime,
-      owner,
-      [ROOT, label],
-    ];
+    [this.client, this.#lifetime, this.owner, this.namespace] = [client, lifetime, owner, [ROOT, label]];
     const guard = currentGuard(client);
     this.visit = guard && new Visit(client, guard, owner, this.namespace);
     const threads = (guard && knownByRun.get(guard)) ?? new Map<string, Known>();
     this.known = threads.get(this.key) ?? new Known();
+    this.codec = codec.noting(this.known.rounded);
     if (guard) knownByRun.set(guard, threads.set(this.key, this.known));
   }
 

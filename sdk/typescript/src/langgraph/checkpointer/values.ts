@@ -4,6 +4,7 @@
 // of records short, every so many steps a leap takes the place of the steps since the last leap.
 
 import { Buffer } from "node:buffer";
+import { isDeepStrictEqual } from "node:util";
 import { nameOf } from "../../guard/notes.js";
 import type * as t from "../../types.js";
 import type { Codec, Typed } from "./codec.js";
@@ -43,9 +44,37 @@ export async function load(codec: Codec, { entry, items }: Value): Promise<unkno
   return entry.list ? loaded : loaded[0];
 }
 
-export async function dump(codec: Codec, value: unknown): Promise<Value> {
+/** JavaScript's serializer keeps only a part of some objects of Python. So items that are as in the source keep its bytes. */
+export async function dump(codec: Codec, value: unknown, source?: Value): Promise<Value> {
   const list = Array.isArray(value) && typeof value[0] !== "number";
-  return inline({ list }, await codec.dumpAll(list ? value : [value]));
+  const objects = list ? (value.slice() as unknown[]) : [value];
+  let items = await codec.dumpAll(objects);
+  if (source?.items.some(([type]) => codec.isPythons(type))) items = await keep(codec, objects, items, source.items);
+  codec.refuseRounded(items);
+  return inline({ list }, items);
+}
+
+/** For each item of Python's that a run holds, an object that no node can reach, and the text that it would be saved as. */
+const copies = new WeakMap<Typed, { object: unknown; text: string }>();
+
+async function keep(codec: Codec, objects: unknown[], items: Typed[], stored: Typed[]): Promise<Typed[]> {
+  const unread = stored.filter((item) => codec.isPythons(item[0]) && !copies.has(item));
+  const loaded = await codec.loadAll(unread);
+  const rewritten = await codec.dumpAll(loaded);
+  unread.forEach((item, i) => copies.set(item, { object: loaded[i], text: textOf(rewritten[i]!) }));
+
+  const originals = new Map<string, Typed[]>(); // several may have one text, and are taken in their order
+  for (const item of stored.toReversed()) {
+    const text = copies.get(item)?.text ?? textOf(item);
+    if (!originals.get(text)?.push(item)) originals.set(text, [item]);
+  }
+  return items.map((item, i) => {
+    const alike = originals.get(textOf(item)) ?? [];
+    // The text alone would miss a change from Infinity to null, or within a message's set.
+    const isSame = (each: Typed) => !copies.has(each) || isDeepStrictEqual(copies.get(each)!.object, objects[i]);
+    const at = alike.findLastIndex(isSame);
+    return at < 0 ? item : alike.splice(at, 1)[0]!;
+  });
 }
 
 /** The number counts the checkpoint's ancestors, so a chain's keys rise. */
@@ -129,6 +158,8 @@ export async function assemble(thread: Thread, namespace: t.Namespace, entry: En
   };
 }
 
+const textOf = ([type, data]: Typed) => `${type}:${Buffer.from(data).toString("latin1")}`;
+
 const isItem = (edit: Edit): edit is Typed => typeof edit[0] === "string";
 
 const bytesOf = (edits: Edit[]) => edits.reduce((sum, edit) => sum + (isItem(edit) ? edit[1].length + 1 : 0), 0);
@@ -146,7 +177,6 @@ function editsOf(base: Typed[], items: Typed[]): Edit[] {
   const isKept = ([type, data]: Typed, at: number) =>
     type === items[at]?.[0] && Buffer.compare(data, items[at][1]) === 0;
   if (base.every(isKept)) return [[0, base.length], ...items.slice(base.length)];
-  const textOf = ([type, data]: Typed) => `${type}:${Buffer.from(data).toString("latin1")}`;
   const places = new Map(base.map((item, at) => [textOf(item), at]));
   const edits: Edit[] = [];
   for (const item of items) {

@@ -1,20 +1,15 @@
 // What tasks have written after a checkpoint.
 
 import { Buffer } from "node:buffer";
-import {
-  type CheckpointPendingWrite,
-  type PendingWrite,
-  RESUME,
-  WRITES_IDX_MAP,
-} from "@langchain/langgraph-checkpoint";
-import { ConflictError, StaleEpochError } from "../../errors.js";
+import { type CheckpointPendingWrite, type PendingWrite, WRITES_IDX_MAP } from "@langchain/langgraph-checkpoint";
+import { StaleEpochError } from "../../errors.js";
 import { RUN, type Stored } from "./fields.js";
 import { between, randomHex, type Records, type Reply, type Thread } from "./thread.js";
 
 const FEW = 4;
 
 export type Task = [id: string, path: string];
-type Write = [index: number, channel: string, type: string, data: Uint8Array];
+export type Write = [index: number, channel: string, type: string, data: Uint8Array];
 
 export async function save(
   thread: Thread,
@@ -25,6 +20,7 @@ export async function save(
   tag: string | null,
 ) {
   const values = await thread.codec.dumpAll(writes.map(([, value]) => value));
+  thread.codec.refuseRounded(values);
   const indexOf = (channel: string, i: number) =>
     Object.hasOwn(WRITES_IDX_MAP, channel) ? WRITES_IDX_MAP[channel]! : i;
   const dumped = writes.map(([channel], i): Write => [indexOf(channel, i), channel, ...values[i]!]);
@@ -73,7 +69,7 @@ export function byCheckpoint(found: Records): Map<string, Stored[]> {
 export const byBytes = (a: string, b: string) => (a === b ? 0 : Buffer.compare(Buffer.from(a), Buffer.from(b)));
 
 /** Revisions alone would not do, since an import gives new ones in any order. */
-function byMoment(a: Stored, b: Stored): number {
+export function byMoment(a: Stored, b: Stored): number {
   const momentOf = ({ value, createdAt, revision }: Stored) =>
     value.moment ?? ([createdAt.getTime() / 1000, revision] as const);
   const [first, second] = [momentOf(a), momentOf(b)];
@@ -102,11 +98,4 @@ export async function load(thread: Thread, ns: string, id: string, records: Stor
     .sort((a, b) => byBytes(a.path, b.path) || byBytes(a.task, b.task) || a.write[0] - b.write[0]);
   const values = await thread.codec.loadAll(wanted.map(({ write }) => [write[2], write[3]]));
   return wanted.map(({ task, write }, i): CheckpointPendingWrite => [task, write[1], values[i]]);
-}
-
-/** Each language runs the other's unfinished step anew, and so would give a later answer to its first question. */
-export async function checkAnsweredHere(thread: Thread, records: Stored[] = []): Promise<void> {
-  const writes = (await thread.open<[...Task, Write[]]>(records)).flatMap(([, , each]) => each);
-  if (writes.some(([, channel, type]) => channel === RESUME && thread.codec.isPythons(type)))
-    throw new ConflictError("Python has answered an earlier question of this step; answer the rest there");
 }

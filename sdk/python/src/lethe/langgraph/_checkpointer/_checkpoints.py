@@ -7,7 +7,7 @@ checkpoint without its values, the metadata, and the values that are inline.
 import contextlib
 import re
 from collections.abc import Callable, Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, TypeVar
 
@@ -32,7 +32,7 @@ from .._templates import Labels
 from . import _clocks, _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
-from ._javascript import NO_VALUES, as_control
+from ._javascript import as_control
 from ._thread import PAGE, READS_AT_ONCE, SAVED, GoneError, Thread, between, gone
 from ._values import Value
 
@@ -48,7 +48,7 @@ class Head:
     record: Memory
     validity: Validity
     below: dict[Name, Memory] | None = None  # its writes and values, if they came in one reply with it
-    writes: Collection[Name] = ()  # that have been loaded with it
+    writes: dict[Name, Memory] = field(default_factory=dict)  # that have been loaded with it
 
     @property
     def ns(self) -> str:
@@ -166,7 +166,7 @@ def while_it_lives(thread: Thread, head: Head, read: Callable[[], Plan[T]]) -> P
             return None
         if all(name in now for name in head.writes):
             break
-        head.below, head.writes = None, ()
+        head.below, head.writes = None, {}
     if broken:
         raise NotFoundError(
             f"checkpoint {head.record.key} has lost a record, so an erase or a policy has covered only a part of its"
@@ -203,13 +203,13 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     values = yield from assemble(thread, head, inline, found)
     written: dict[str, set[str]] = {}
     records = _writes.by_checkpoint(thread, found.values()).get((ns, id), [])
-    top.writes = [name_of(each) for each in records]
+    top.writes = {name_of(each): each for each in records}
     writes = yield from _writes.load(thread, records, written=written)
     transcripts, chain = transcripts_of(head), chain_of(thread, ns)
     versions = dict(checkpoint["channel_versions"])
     chain.last = Parent(id, head.value["number"], versions, values, transcripts, head.revision)
     chain.note_writes(id, written)
-    filled = {name: value for name, value in values.items() if value.entry["list"] or value.items not in NO_VALUES}
+    filled = {name: value for name, value in values.items() if not value.is_empty}
     loaded = {name: as_control(name, value.load(thread.codec)) for name, value in filled.items()}
     checkpoint["channel_values"] = loaded | transcripts
     return CheckpointTuple(
@@ -388,13 +388,17 @@ def _records(
 
 def _save_values(thread: Thread, ns: str, parent: Parent, own: Parent, values: Json, new: ChannelVersions) -> list[Put]:
     puts = []
+    root = chain_of(thread, "").last or Parent()  # from which a subgraph has its first values
     for name, version in own.versions.items():
         if name not in new and name in parent.values and parent.versions.get(name) == version:
             own.values[name] = parent.values[name]
     for name, value in values.items():
         if name not in own.values and not isinstance(value, _TranscriptRef | _TranscriptWrite):
             namespace = thread.at("values", ns, name)
-            own.values[name], more = _values.save(thread, namespace, own.number, value, parent.values.get(name))
+            before = parent.values.get(name)
+            source = before if before and before.items else root.values.get(name)
+            dumped = _values.dump(thread.codec, value, source)
+            own.values[name], more = _values.save(thread, namespace, own.number, dumped, before)
             puts += more
     return puts
 

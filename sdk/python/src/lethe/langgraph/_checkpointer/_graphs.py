@@ -21,6 +21,8 @@ from .._wrapping import wrap
 from ._checkpoints import Head
 
 _CONTINUES = PrivateKey("continues")
+_ANSWERS = PrivateKey("answers")
+_RERUNS = PrivateKey("reruns")
 _UPDATES = PrivateKey("updates")
 _TASK_HAS_ENDED = PrivateKey("task_has_ended")
 _COLLECTS = PrivateKey("collects")
@@ -41,7 +43,22 @@ def continues(config: RunnableConfig) -> bool:
         return True
     if _TASK_HAS_ENDED.get(given):
         return True
-    return bool(_CONTINUES.get(given)) and not ns and not nested
+    return _is_root_with(_CONTINUES, config)
+
+
+def answers(config: RunnableConfig) -> bool:
+    """Tells whether a root graph is reading the checkpoint whose step its caller answers."""
+    return _is_root_with(_ANSWERS, config)
+
+
+def reruns(config: RunnableConfig) -> bool:
+    """Tells whether a root graph is reading a checkpoint to finish its step, and not to begin a turn."""
+    return _is_root_with(_RERUNS, config)
+
+
+def _is_root_with(key: PrivateKey, config: RunnableConfig) -> bool:
+    given = config["configurable"]
+    return bool(key.get(given)) and not given.get("checkpoint_ns") and not given.get("__pregel_task_id")
 
 
 def updates(config: RunnableConfig) -> bool:
@@ -100,8 +117,11 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
         new_run = None if run_if_any(config) else current_run()
         own = _place(graph.config) | _place(config)
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
-        if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
+        has_answer = isinstance(input, Command) and input.resume is not None
+        if place.get("checkpoint_id") or has_answer:
             config = _CONTINUES.added_to(config, True)
+        if input is None or isinstance(input, Command):
+            config = (_ANSWERS if has_answer else _RERUNS).added_to(config, True)
         config = _with_run_id(config, place)
         config = _visiting(config, place.get("thread_id"), new_run or run_if_any(config))
 

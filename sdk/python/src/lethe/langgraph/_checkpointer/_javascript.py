@@ -6,6 +6,7 @@ Python's serializer knows its JSON and its messages, but not how it marks what J
 import json
 from typing import Any
 
+from langchain_core.messages import BaseMessage
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, TASKS, _DeltaSnapshot
 
@@ -14,6 +15,8 @@ from ..._results import Json
 TYPE = "json"  # which Python's serializer no longer writes
 
 _UNDEFINED = {"lc": 2, "type": "undefined"}
+_ESCAPED = "__lc_escaped__"
+_PACKED_INTEGERS = range(-(2**63), 2**64)
 _JOIN = "join:"  # begins the name of a channel that waits for several nodes
 
 NO_VALUES = [(TYPE, b'{"lc":2,"type":"undefined"}')], [(TYPE, b"")]
@@ -21,8 +24,14 @@ NO_VALUES = [(TYPE, b'{"lc":2,"type":"undefined"}')], [(TYPE, b"")]
 
 
 def load(serde: SerializerProtocol, data: bytes) -> Any:
-    defined = json.loads(data or "null", object_hook=_acceptable)  # an older saver stored a function as no text
+    text = data or "null"  # an older saver stored a function as no text
+    defined = json.loads(text, object_hook=_acceptable, parse_int=_number)
     return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+
+
+def _number(digits: str) -> int | float:
+    """JavaScript writes a float below 1e21 without an exponent, and MessagePack has no integer that large."""
+    return whole if (whole := int(digits)) in _PACKED_INTEGERS else float(digits)
 
 
 def _acceptable(fields: Json) -> Json:
@@ -32,6 +41,7 @@ def _acceptable(fields: Json) -> Json:
             calls[:] = [{"id": None} | call for call in calls]
     match fields:
         case {"lc": 1, "kwargs": {"usage_metadata": dict(usage)}}:
+            usage |= {name: usage.get(name) or 0 for name in ("input_tokens", "output_tokens", "total_tokens")}
             for name in usage.keys() & {"input_token_details", "output_token_details"}:
                 usage[name] = {kind: count for kind, count in (usage[name] or {}).items() if count is not None}
     return {name: part for name, part in fields.items() if part != _UNDEFINED}
@@ -40,6 +50,8 @@ def _acceptable(fields: Json) -> Json:
 def _revived(value: Any) -> Any:
     if type(value) is list:
         return [_revived(each) for each in value]
+    if isinstance(value, BaseMessage):
+        vars(value).update(_unescaped(vars(value)))
     if type(value) is not dict:
         return value
     match fields := {name: _revived(part) for name, part in value.items()}:
@@ -54,6 +66,15 @@ def _revived(value: Any) -> Any:
         case {"lc": 2, "id": ["Map"], "args": [pairs]} if all(_is_hashable(key) for key, _ in pairs):
             return dict(pairs)
     return fields
+
+
+def _unescaped(value: Any) -> Any:
+    """Within a message, LangChain.js wraps plain data that has the key "lc"."""
+    if type(value) is list:
+        return [_unescaped(each) for each in value]
+    if type(value) is not dict:
+        return value
+    return value[_ESCAPED] if value.keys() == {_ESCAPED} else {name: _unescaped(part) for name, part in value.items()}
 
 
 def _is_hashable(value: object) -> bool:

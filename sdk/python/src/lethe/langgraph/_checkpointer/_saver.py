@@ -51,7 +51,7 @@ from .._runs import store_clients, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
 from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, unescaped
-from . import _catalog, _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
+from . import _answers, _catalog, _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
 from ._deletes import delete_since_read
@@ -175,8 +175,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 thread.anchor_at(head.record)
             if thread.run:
                 yield from _clocks.wait_past(head.record.key)
-            if found and not id and _graphs.continues(config):
-                yield from _writes.check_answered_here(thread, head.writes, found.pending_writes or [])
+            if _graphs.answers(config):
+                yield from _answers.claim(thread, head, _tag_of(config))
+            elif _graphs.reruns(config) and not id:  # from a named checkpoint, LangGraph asks all questions again
+                yield from _answers.check(thread, head)
             return found
         yield from self._check_no_namesake(thread)
         if not (ns or id):
@@ -308,8 +310,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         thread, ns, _ = self._place(config)
         self._check_id(thread)
         id = config["configurable"]["checkpoint_id"]
-        tag = run_tag(_graphs.run_id(config, get_checkpoint_metadata(config, {})))
-        puts = _writes.record(thread, ns, id, task, writes, tag)
+        puts = _writes.record(thread, ns, id, task, writes, _tag_of(config))
         if thread.run:  # its writes may come before their checkpoint, and it has its anchor instead
             yield from thread.save(puts)
         else:
@@ -501,6 +502,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             id = "/".join(self._owner.shown(escaped(owner), tuple(label.split("/"))))
         visit, named = visit_to(id, run, within := threads_around()), self._naming(owner)
         return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, run, within, named)
+
+
+def _tag_of(config: RunnableConfig) -> str | None:
+    return run_tag(_graphs.run_id(config, get_checkpoint_metadata(config, {})))
 
 
 def _save_after_checkpoint(thread: Thread, puts: list[Put], checkpoint: Check) -> Plan[None]:

@@ -7,7 +7,7 @@ place of the steps since the last leap.
 
 import operator
 import secrets
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from ..._guard.notes import Name
@@ -16,13 +16,14 @@ from ..._results import Json, Memory
 from ..._session import Plan
 from .._templates import Labels
 from ._codec import Codec, Typed
+from ._javascript import NO_VALUES
 from ._thread import PAGE, GoneError, Thread, between
 
 _INLINE_BYTES = 256  # so much costs less in each head than the way to a record
 _NAME_BYTES = 3000  # a wide join's name holds those of all its nodes, and may not fit in a namespace
 _STEPS_A_LEAP = 16
 _SPARE_LEAPS = 4  # that other processes may have added since a guess
-_data_of = operator.itemgetter(1)
+_kind_of, _data_of = operator.itemgetter(0), operator.itemgetter(1)
 
 Edit = tuple[int, int] | Typed
 
@@ -36,6 +37,11 @@ class Value:
     leapt: list[Typed] = field(default_factory=list)  # the items as of the last leap
     leaps_bytes: int = 0  # that a read goes through
     steps_bytes: tuple[int, ...] = ()  # likewise, for each
+    rewritten: dict[Typed, Typed] = field(default_factory=dict)  # what Python would make of each item of JavaScript's
+
+    @property
+    def is_empty(self) -> bool:
+        return not self.entry["list"] and self.items in NO_VALUES
 
     def load(self, codec: Codec) -> Any:
         return codec.load_all(self.items) if self.entry["list"] else codec.load(self.items[0])
@@ -45,16 +51,25 @@ def is_inline(entry: Json) -> bool:
     return "leaps" not in entry
 
 
-def save(
-    thread: Thread, namespace: Labels, number: int, value: object, before: Value | None
-) -> tuple[Value, list[Put]]:
+def dump(codec: Codec, value: Any, source: Value | None) -> Value:
+    """Python reads only a part of some objects of JavaScript. So the items that are as in the source keep its bytes."""
+    is_list = type(value) is list and not (value and isinstance(value[0], int | float))
+    entry, items = {"list": is_list}, codec.dump_all(value.copy() if is_list else [value])
+    if not source or source.is_empty or not any(map(codec.is_javascripts, set(map(_kind_of, source.items)))):
+        return Value(entry, items)
+    rewritten = {
+        item: source.rewritten.get(item) or codec.dump_all([codec.load(item)])[0]
+        for item in source.items
+        if codec.is_javascripts(item[0])
+    }
+    originals: dict[Typed, list[Typed]] = {}  # several may read alike, and are taken in their order
+    for item in reversed(source.items):
+        originals.setdefault(rewritten.get(item, item), []).append(item)
+    return Value(entry, [(originals.get(item) or [item]).pop() for item in items], rewritten=rewritten)
+
+
+def save(thread: Thread, namespace: Labels, number: int, new: Value, before: Value | None) -> tuple[Value, list[Put]]:
     """The number counts the checkpoint's ancestors, so a chain's keys rise."""
-    if type(value) is not list or (value and isinstance(value[0], int | float)):
-        return _save(thread, namespace, number, Value({"list": False}, thread.codec.dump_all([value])), None)
-    return _save(thread, namespace, number, Value({"list": True}, thread.codec.dump_all(value.copy())), before)
-
-
-def _save(thread: Thread, namespace: Labels, number: int, new: Value, before: Value | None) -> tuple[Value, list[Put]]:
     entry, items = new.entry, new.items
     size = len(items) + sum(map(len, map(_data_of, items)))
     if size <= _INLINE_BYTES or len("".join(namespace).encode()) > _NAME_BYTES:
@@ -65,20 +80,20 @@ def _save(thread: Thread, namespace: Labels, number: int, new: Value, before: Va
         return key, thread.record(((*namespace, kind), key), {"base": base}, edits)
 
     # A chain ends once half of what a read would go through is out of use.
-    if before and not is_inline(before.entry):
+    if entry["list"] and before and not is_inline(before.entry):
         leaps, steps = before.entry["leaps"], before.entry.get("steps")
         edits = _edits(before.items, items)
         steps_bytes = *before.steps_bytes, _bytes(edits)
         if len(steps_bytes) < _STEPS_A_LEAP and before.leaps_bytes + sum(steps_bytes) < 2 * size:
             key, puts = record("steps", steps[1] if steps else None, edits)
             chain = {"leaps": leaps, "steps": [steps[0] if steps else key, key]}
-            return Value(entry | chain, items, before.leapt, before.leaps_bytes, steps_bytes), puts
+            return Value(entry | chain, items, before.leapt, before.leaps_bytes, steps_bytes, new.rewritten), puts
         edits = _edits(before.leapt, items)
         if (total := before.leaps_bytes + _bytes(edits)) < 2 * size:
             key, puts = record("leaps", leaps[1], edits)
-            return Value(entry | {"leaps": [leaps[0], key]}, items, items, total), puts
+            return replace(new, entry=entry | {"leaps": [leaps[0], key]}, leapt=items, leaps_bytes=total), puts
     key, puts = record("leaps", None, [*items])
-    return Value(entry | {"leaps": [key, key]}, items, items, size), puts
+    return replace(new, entry=entry | {"leaps": [key, key]}, leapt=items, leaps_bytes=size), puts
 
 
 def reads(namespace: Labels, entry: Json) -> list[List]:

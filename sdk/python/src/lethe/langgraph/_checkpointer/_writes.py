@@ -5,11 +5,9 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_key
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
+from langgraph.checkpoint.serde.types import INTERRUPT
 
-from ..._errors import ConflictError
-from ..._guard.notes import Name
-from ..._operations import Get, List, Put
+from ..._operations import List, Put
 from ..._results import Json, Memory, Page
 from ..._session import Plan
 from ._fields import RUN, tagged
@@ -52,7 +50,7 @@ def by_checkpoint(thread: Thread, records: Iterable[Memory]) -> dict[tuple[str, 
     return grouped
 
 
-def _moment(record: Memory) -> list[float]:
+def moment_of(record: Memory) -> list[float]:
     """When it was first saved. Revisions alone would not do, since an import gives new ones in any order."""
     return record.value.get("moment") or [record.created_at.timestamp(), record.revision]
 
@@ -60,7 +58,7 @@ def _moment(record: Memory) -> list[float]:
 def to_copy(thread: Thread, record: Memory) -> Json:
     """Gives the value for a copy of any record. Writes take their order along."""
     value: Json = record.value
-    return value | {"moment": _moment(record)} if thread.is_writes(record) else value
+    return value | {"moment": moment_of(record)} if thread.is_writes(record) else value
 
 
 def load(
@@ -74,7 +72,7 @@ def load(
     It notes in written which channels each record is for.
     """
     kept = {}
-    for each in sorted(records, key=_moment):
+    for each in sorted(records, key=moment_of):
         task, path, writes = yield from thread.open(each)
         if written is not None:
             written[each.key] = {channel for _, channel, _, _ in writes}
@@ -91,13 +89,3 @@ def load(
         for _, task, channel, value in sorted(kept.values())
         if channels is None or channel in channels
     ]
-
-
-def check_answered_here(thread: Thread, names: Collection[Name], writes: list[PendingWrite]) -> Plan[None]:
-    """Each language runs the other's unfinished step anew, and so would give a later answer to its first question."""
-    if not any(channel == RESUME for _, channel, _ in writes):
-        return
-    for each in (yield from thread.gather([Get(*name) for name in names])).values():
-        _, _, written = yield from thread.open(each)
-        if any(channel == RESUME and thread.codec.is_javascripts(kind) for _, channel, kind, _ in written):
-            raise ConflictError("JavaScript has answered an earlier question of this step; answer the rest there")
