@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -91,4 +92,22 @@ func TestAnEmptyNodeStaysWhileADrainNeedsIt(t *testing.T) {
 	c.refused(about(wire.RemoveNode, 4), memory.Conflict, "cancel that drain")
 	c.ok(about(wire.UndrainNode, 3))
 	want(t, "removed", c.ok(about(wire.RemoveNode, 4)).Node.Lost, true)
+}
+
+func TestARaiseStopsNoShardThatIsMovingOntoAnOldNode(t *testing.T) {
+	if openbug.Reproduces(t, "the raise is accepted") {
+		return
+	}
+	g := genesis(5, 1, 1)
+	g.StoreVersion = memory.StoreVersion - 1
+	c := found(t, g)
+	c.end(c.order(1, 1, 2, 4))
+	c.order(1, 1, 5, 4)
+	for _, id := range []wire.NodeID{1, 2, 3} {
+		c.apply(wire.Command{Reports: []wire.NodeReport{{Node: id, StoreVersion: memory.StoreVersion}}})
+	}
+	call, refusal := c.Admit(new(raise(memory.StoreFleet, memory.StoreVersion, true)))
+	if refusal == nil && c.call(*call).Err == nil {
+		t.Error("the raise is accepted, though it stops two of the three nodes that a shard is moving to")
+	}
 }

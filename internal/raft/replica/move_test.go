@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -345,4 +346,16 @@ func TestALiveVoterStaysIfTwoOthersHaveJustDied(t *testing.T) {
 	if g.members[1].Version != wire.After(g.move.ID) {
 		t.Fatalf("the move has stopped at %+v", g.members[1].Roster)
 	}
+}
+
+// Nodes 1 and 4 are one zone.
+func TestAGroupOutlivesTheZoneInWhichAVoterIsReplaced(t *testing.T) {
+	if openbug.Reproduces(t, "waited in vain until the other zones serve") {
+		return
+	}
+	g := newGroup(t)
+	g.order(4, 2, 3)
+	g.until("the newcomer votes", func() bool { return g.members[2].Votes(4) })
+	g.members[1], g.members[4] = nil, nil
+	g.until("the other zones serve", func() bool { return len(g.serving()) == 1 })
 }

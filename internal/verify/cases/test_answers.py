@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, Reply, name, outlast, record, until
 from mocks import Request, serve
-from verdict import promise
+from verdict import open_bug, promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -159,3 +159,11 @@ def test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix() -> None
         c.commit_rekey()
     c.use_key(acme)
     promise(not c.get("acme:bought:bo", "secret"), "the erased tenant's key reads another's memory")
+
+
+@open_bug
+def test_a_time_without_seconds_compares_as_an_instant() -> None:
+    c = Cluster()
+    c.put("ana", "call", {"due": "2027-01-05T14:00+02:00"})
+    page = c.call("/v1/memories/list", {"owner": "ana", "filter": {"due": {"$lt": "2027-01-05T13:00:00Z"}}})
+    promise(page["memories"], "12:00 in UTC is not before 13:00")

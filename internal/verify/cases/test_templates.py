@@ -1,5 +1,6 @@
 """The cluster knows its LangGraph owner templates, also across a raise, an outage and a restore."""
 
+import json
 import math
 import os
 import signal
@@ -13,7 +14,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from lethe import InvalidRequestError, Lethe
 from lethe.langgraph import LetheSaver, LetheStore
 
-from harness import Cluster, restored, until
+from harness import Cluster, restored, until, within
 from verdict import open_bug, promise
 
 HOME = "memories", "coach", "ana"
@@ -139,3 +140,17 @@ def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
     assert saver_with("{owner}/*").get(thread)
     c.cli("templates", "allow", "--saver", changed if isinstance(changed, str) else "function")
     assert saver_with(changed).get(thread) is None
+
+
+@open_bug
+def test_a_revoked_keys_owner_leaves_the_templates() -> None:
+    c, owner = Cluster(), "user-4711"
+    root = c.new_key("root", "admin,erase")
+    c.use_key(root)
+    device = json.loads(c.cli("key", "create", "device", "--roles=read,write", f"--owner={owner}", "--json"))
+    c.use_key(device["key"])
+    c.call("/v1/templates/check", {"templates": ["memories/{owner}"]})
+    c.use_key(root)
+    c.cli("key", "revoke", device["id"])
+    c.erase(owner)
+    promise(within(10, lambda: owner not in c.cli("templates", "list")), "the cluster keeps an erased user's name")

@@ -1,0 +1,41 @@
+"""Founders that start by their usual commands after their machines have changed."""
+
+import shutil
+import signal
+import time
+
+from harness import Cluster, end, until, within
+from verdict import open_bug, promise
+
+
+@open_bug
+def test_founders_with_empty_disks_found_no_second_cluster() -> None:
+    c = Cluster(nodes=3)
+    c.put("ana", "note")
+    founders = [1, 2, 3]
+    for node in (4, 5, 6):
+        c.join(node)
+        until(lambda: len(c.admin("status")["nodes"]) == len(c.nodes))
+    for node in founders:
+        c.cli("node", "drain", node)
+    for node in founders:
+        end(c.nodes[node], signal.SIGKILL)
+        shutil.rmtree(c.folder(node))
+    c.lose_witnesses()
+    for node in founders:
+        c.start_node(node)
+    time.sleep(10)
+    end(c.gateway)
+    c.gateway = c.spawn("gateway", [c.binary, "gateway", f"--listen=127.0.0.1:{c.port}", f"--nodes={c.seeds}"])
+    if within(10, c.serves):
+        promise(c.get("ana", "note"), "a second cluster calls a live memory missing")
+
+
+@open_bug
+def test_a_founders_new_zone_is_taken_or_refused() -> None:
+    c = Cluster(nodes=3)
+    end(c.nodes[3])
+    c.addresses[3] += "@b"
+    c.start_node(3)
+    noticed = within(10, lambda: c.nodes[3].poll() is not None or c.node_status(3).get("zone") == "b")
+    promise(noticed, "the map keeps the former zone, without a word")

@@ -1,0 +1,44 @@
+"""What a re-key must refuse, and what is answered after one."""
+
+from harness import Cluster, record, until
+from verdict import open_bug, promise
+
+
+@open_bug
+def test_a_touch_hides_no_collision_from_a_rekeys_check() -> None:
+    c = Cluster(shards=1)
+    c.put("ana", "chats/trip/messages/1", ttl=3600, expires_with=["chats", "trip"])
+    c.put_all("ana", (record(f"chats/other/messages/{n}") for n in range(5000)), at_once=1000)
+    layouts = {"from": {"namespace": ["chats", "{t}", "messages"]}, "to": {"namespace": ["talks", "{t}", "messages"]}}
+    c.admin("migrations/start", name="to-2", version=2, rows_per_second=10, **layouts)
+    until(lambda: c.admin("migrations/get", name="to-2")["to_move"])
+    c.attempt(
+        "/v1/memories/touch",
+        {"owner": "ana", "namespace": ["chats", "trip", "messages"], "key": "1", "ttl_seconds": 3600},
+    )
+    c.cli("migrate", "throttle", "to-2", "max")
+    until(lambda: c.rekey_is("moved") or c.rekey_is("refused"))
+    promise(c.rekey_is("refused"), "the re-key has split a thread")
+
+
+@open_bug
+def test_a_rekey_opens_no_closed_name() -> None:
+    c = Cluster()
+    c.put("old:bo", "note")
+    c.put("new:bo", "note")
+    assert c.call("/v1/erase", {"owner": "new:bo", "scope": "owner"})["closed"]
+    if c.start_rekey({"owner": "old:{id}"}, {"owner": "new:{id}"}).code == "ok":
+        until(lambda: c.rekey_is("moved") or c.rekey_is("refused"))
+        promise(c.rekey_is("refused"), "late work for the erased user is saved among another's memories")
+
+
+@open_bug
+def test_an_erase_by_a_retired_name_says_what_it_has_found() -> None:
+    c = Cluster()
+    c.put("ana", "chat/facts/1")
+    c.put_all("ana", (record(f"chat/turns/{n}") for n in range(40000)), at_once=1000)
+    c.rekey({"namespace": ["chat", "facts"]}, {"namespace": ["facts"]})
+    c.call("/v1/erase", {"owner": "ana", "scope": "namespace", "namespace": ["chat"]})
+    reply = c.call("/v1/erase", {"owner": "ana", "scope": "namespace", "namespace": ["chat", "facts"]})
+    assert not c.keys("ana")
+    promise(reply.get("found") is not False, "an erase that took a live memory says that it found none")
