@@ -182,11 +182,18 @@ func TestAClientKnowsASilentMemberByAnotherName(t *testing.T) {
 	_ = c.Close()
 }
 
-func TestADialThatIsCancelledAmongSeveralNodesSaysSo(t *testing.T) {
+func TestADialThatIsCancelledBesideASilentNodeSaysSo(t *testing.T) {
 	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
 	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if _, err := client.Dial(ctx, client.Options{Nodes: []string{"127.0.0.1:1", "127.0.0.1:2"}}); !errors.Is(err, context.Canceled) {
+	defer time.AfterFunc(400*time.Millisecond, cancel).Stop() // the node has answered by then
+	_, err = client.Dial(ctx, client.Options{Nodes: append(cluster.Addresses(), silent.Addr().String())})
+	if !errors.Is(err, context.Canceled) {
 		t.Error(err)
 	}
 }

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestADialThatIsCancelledAmongSeveralNodesSaysSo` in `client`.
+**Test.** `TestADialThatIsCancelledBesideASilentNodeSaysSo` in `client`.
