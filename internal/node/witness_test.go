@@ -62,7 +62,7 @@ func TestFollowersSendTheWritesThatTheirLeaderHasSentToAClone(t *testing.T) {
 
 func TestACloneThatIsSeenForOneParcelLeavesNoGap(t *testing.T) {
 	c, target, mounts := newClusterWithMounts(t, 3)
-	mounts[c.leader().id] = target.cloned()
+	c.bucket, mounts[c.leader().id] = partless{target}, partless{target.cloned()}
 	c.putEachSecond("there", 1)
 	clear(mounts)
 	c.putEachSecond("back", 15)

@@ -38,6 +38,9 @@ def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
     time.sleep(SOON)  # for the cluster to notice
 
     def node_3_leads() -> bool:
+        if not c.shards_led_by(3):  # it has given way, and forgets why in a restart
+            end(c.nodes[3])
+            c.start_node(3)
         if within(SOON, lambda: c.shards_led_by(3)):
             return True
         for node in 1, 2:  # each hands its shards over
@@ -46,11 +49,16 @@ def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
             until(c.serves)
         return False
 
+    def confirms_erase(owner: str) -> bool:
+        return c.attempt("/v1/erase", {"owner": owner, "scope": "owner"}).code == "ok"
+
     confirmed = []
-    for owner in owners:
+    for first in range(0, len(owners), 40):
         until(node_3_leads)
-        if c.attempt("/v1/erase", {"owner": owner, "scope": "owner"}).code == "ok":
-            confirmed.append(owner)
+        some = owners[first : first + 40]
+        with ThreadPoolExecutor(len(some)) as pool:
+            confirmed += [owner for owner, ok in zip(some, pool.map(confirms_erase, some), strict=True) if ok]
+        within(SOON, lambda: not c.shards_led_by(3))
     c.stop()
 
     c = restored(target)

@@ -77,7 +77,7 @@ var incrementBugs = []bug{
 		name: "watermark-covers-unsent-writes", promise: check.Saved,
 		mistake: "A leader says that the target has all its writes, though some still wait.",
 		edits:   []edit{{"node/upkeep/watermarks.go", `if len(o.runs) > 0 {`, `if false {`}},
-		sign:    sign{"a restore lacks a write from before the time that it reports", "lacks revision"},
+		test:    test{"node", "TestARestoreReportsTheTimeOfAShardWhoseWritesWait"},
 	},
 	{
 		name: "lost-bookmark-is-put-back-in-silence", promise: check.Saved,
