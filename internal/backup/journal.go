@@ -72,7 +72,7 @@ func (n *Note) IsAboutAnOwner() bool {
 	return n.Era == nil && n.Marks == nil && n.Reach == nil && n.Fork == nil
 }
 
-// standsInForAWrite reports whether the note is needed only by a restore that lacks the write which left it.
+// standsInForAWrite reports whether the note bears on rows only in a restore that lacks the write which left it.
 func (n *Note) standsInForAWrite() bool { return n.Epoch == 0 && !n.Reopens }
 
 // An Era is the rules of a range from one note on.

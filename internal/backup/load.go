@@ -205,9 +205,6 @@ func (l *Loader) readNotes(from memory.Hash) error {
 	p := l.part
 	wants := func(place memory.Hash) bool { return place.Compare(from) >= 0 && l.wants(place) }
 	p.eras, p.notes = nil, sheaf{wants: wants, limit: l.MaxNotes}
-	if len(p.legs) > 0 {
-		p.notes.reached = p.Until
-	}
 	p.rewind, p.changed, p.weight = rewind{legs: slices.Clone(p.legs)}, map[memory.Hash]*owner{}, 0
 	if err := l.source.gather(p.index.After, &p.notes); err != nil {
 		return err
@@ -342,10 +339,21 @@ func (l *Loader) openOwner(place memory.Hash) (o *owner, err error) {
 		eras, notes, folded = withinPlan(place, eras, notes, folded)
 	}
 	o.closing, notes = takeClosing(notes)
+	if len(p.legs) > 0 {
+		o.reached = p.Until
+	}
+	var all []Note // if the rows need only some
+	if slices.ContainsFunc(notes, o.hasWriteOf) {
+		all, notes = slices.Clone(notes), slices.DeleteFunc(notes, o.hasWriteOf)
+	}
 	o.words, notes = takeWords(notes)
 	o.lost = lostCopies(notes)
 	if o.history, err = newHistory(place, eras, l.source.markBases(place, p.Until, notes), folded); err != nil {
 		return nil, err
+	}
+	if o.allWords, o.allNotes = o.words, o.notes; all != nil {
+		o.allWords, all = takeWords(all)
+		o.allNotes, _ = endWithSources(l.source.markBases(place, p.Until, all))
 	}
 	if !l.source.knowsBases() {
 		onlyShortening(o.notes)

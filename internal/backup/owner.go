@@ -14,9 +14,15 @@ type owner struct {
 	closing closing
 
 	// What its notes add to the evidence of imports.
-	lost      erase.Imported       // for erase.LostCopies, or zero
-	shortened map[memory.Hash]bool // by scope
+	lost      erase.Imported              // for erase.LostCopies, or zero
+	shortened map[memory.Hash]memory.Time // by scope, the last time
 	words     lostWords
+
+	// The increments have its writes up to a time. The history and the words leave their notes out. But a cluster keeps
+	// evidence only of what was imported, and a restored one must also keep out the lost one's own exports.
+	reached  memory.Time
+	allNotes []Note
+	allWords lostWords
 
 	// From its changes.
 	later    hindsight
@@ -30,28 +36,34 @@ func (o *owner) weight() int {
 	return bare + len(o.chapters) + len(o.later.fates) + len(o.later.lifetimes) + len(o.later.imported)
 }
 
+func (o *owner) hasWriteOf(note Note) bool { return note.Time <= o.reached && note.standsInForAWrite() }
+
 // evidenceOfImports returns the items that the notes give rise to. The owner's own must be loaded after them.
 func (o *owner) evidenceOfImports(version5 bool) (items []item) {
 	if o.lost.UpdatedAt != 0 {
 		items = append(items, item{kind: importsItem, place: o.place}, // or no backup would look for it
 			item{kind: importedItem, place: o.place, scope: erase.LostCopies, imported: o.lost})
 	}
-	for i, scope := range o.words.scopes {
+	for i, scope := range o.allWords.scopes {
 		if i == 0 {
-			items = append(items, item{kind: importsItem, place: o.place, imports: erase.Imports{First: o.words.notes[scope][0].heard}})
+			items = append(items, item{kind: importsItem, place: o.place, imports: erase.Imports{First: o.allWords.notes[scope][0].heard}})
 		}
-		items = append(items, o.words.after(o.place, scope, erase.Words{}))
+		items = append(items, o.allWords.after(o.place, scope, erase.Words{}))
 	}
 	return o.appendShortened(items, version5)
 }
 
 // updateEvidence adds what the notes say to an item of evidence, and reports false if one from them has taken its place.
 func (o *owner) updateEvidence(it *item) (stands bool) {
+	shortenedAt := o.shortened[it.scope]
+	wasShortened := shortenedAt != 0 && (it.kind == importedItem || it.kind == sequelItem)
 	switch {
 	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
 		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, o.lost.UpdatedAt), max(it.imported.Revision, o.lost.Revision)
-	case (it.kind == importedItem || it.kind == sequelItem) && o.shortened[it.scope]: // which is newer
+	case wasShortened && shortenedAt > o.reached: // the note is newer
 		return false
+	case wasShortened && it.imported.Fate == erase.Rewritten: // what was written here since the import may have been exported
+		it.imported.UpdatedAt = max(it.imported.UpdatedAt, shortenedAt-1)
 	case it.kind == sequelItem && o.words.notes[it.scope] != nil:
 		*it = o.words.after(it.place, it.scope, it.imported.Words())
 	}
@@ -73,19 +85,19 @@ func lostCopies(notes []Note) (lost erase.Imported) {
 // been imported since the backup, and the evidence of that is lost.
 func (o *owner) appendShortened(items []item, version5 bool) []item {
 	first, cut := true, map[memory.Hash]bool{}
-	for _, note := range slices.Backward(o.notes) {
+	for _, note := range slices.Backward(o.allNotes) {
 		if note.movesThread() {
 			if cut[note.Scope] = true; !version5 {
 				continue
 			}
 		}
-		if ends := note.Deadline != 0 || note.erasedByHeir || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || o.shortened[note.Scope] {
+		if ends := note.Deadline != 0 || note.erasedByHeir || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || o.shortened[note.Scope] != 0 {
 			continue
 		}
 		if first {
 			items = append(items, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
 		}
-		put(&o.shortened, note.Scope, true)
+		put(&o.shortened, note.Scope, note.Time)
 		first = false
 		items = append(items, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
 	}

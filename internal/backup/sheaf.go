@@ -17,8 +17,6 @@ const maxSheaf = 1 << 17
 type sheaf struct {
 	wants func(place memory.Hash) bool
 	limit int
-	// reached is the time up to which the restore has the writes themselves.
-	reached memory.Time
 
 	general []Note       // about whole ranges
 	owned   []Note       // of places below the end
@@ -41,8 +39,7 @@ func (s *sheaf) add(note Note) {
 		s.general = append(s.general, note)
 		return
 	}
-	needed := s.reached == 0 || note.Time > s.reached || !note.standsInForAWrite()
-	if needed && s.limit > 0 && s.covers(note.Place) && s.wants(note.Place) {
+	if s.limit > 0 && s.covers(note.Place) && s.wants(note.Place) {
 		if s.owned = append(s.owned, note); len(s.owned) >= s.limit {
 			s.trim()
 		}

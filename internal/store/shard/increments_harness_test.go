@@ -100,12 +100,12 @@ func (k *kept) checkIncrements(of memory.Time) {
 		if err != nil {
 			k.Fatalf("with its increments: %v", err)
 		}
-		k.wantSame("the shard", k.contents(whole.now), whole.contents(whole.now))
+		k.wantSame("the shard", k, whole, whole.now)
 	}
 	if first := k.firstOfItsStream(of); first != of {
 		forward, _, err := k.restoreUntil(first, k.snapshots[of].time, k.state.Range(), math.MaxInt)
 		if err == nil { // the test may have damaged that one
-			k.wantSame(fmt.Sprint("backup ", of), plain.contents(plain.now), forward.contents(plain.now))
+			k.wantSame(fmt.Sprint("backup ", of), plain, forward, plain.now)
 		}
 	}
 }
@@ -143,9 +143,6 @@ func (k *kept) contents(at memory.Time) (lines []string) {
 			if o.Epoch() > 0 {
 				lines = append(lines, fmt.Sprint(o.Place(), " epoch ", o.Epoch(), " closed ", o.Closed()))
 			}
-			for scope, imported := range erase.AllImported(r, o.Place(), memory.Hash{}) {
-				lines = append(lines, fmt.Sprintf("%s imported %s %+v", o.Place(), scope, imported))
-			}
 			for row := range o.All(barrier.Newest) {
 				if live, fate := o.Judge(row); fate == barrier.Alive {
 					lines = append(lines, fmt.Sprint(o.Place(), " ", describeCarried(live, rules.Names.Open() == nil)))
@@ -167,7 +164,41 @@ func describeCarried(live barrier.Live, named bool) string {
 	return text
 }
 
-func (k *kept) wantSame(as string, want, got []string) {
+// evidenceOfImports is by place and scope.
+func (k *kept) evidenceOfImports() map[[2]memory.Hash]erase.Imported {
+	all := map[[2]memory.Hash]erase.Imported{}
+	k.view(func(r packed.Reader) {
+		for o := range barrier.Read(r, k.state.Rules().Barrier(), k.now, k.now).Owners(memory.Hash{}) {
+			for scope, imported := range erase.AllImported(r, o.Place(), memory.Hash{}) {
+				all[[2]memory.Hash{o.Place(), scope}] = imported
+			}
+		}
+	})
+	return all
+}
+
+// wantSame allows a restore only more evidence against older lines: of other scopes, or a later time for a copy that was rewritten.
+func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
+	k.Helper()
+	k.wantSameLines(as, original.contents(at), restored.contents(at))
+	evidence := restored.evidenceOfImports()
+	for key, wanted := range original.evidenceOfImports() {
+		found, has := evidence[key]
+		isOfACopy := wanted.Record != memory.Hash{}
+		switch {
+		case wanted.Fate != erase.Rewritten:
+		case isOfACopy:
+			found.UpdatedAt = min(found.UpdatedAt, wanted.UpdatedAt)
+		case original != k && wanted.Words().Since == 1: // both are restores, and the older backup's has heard of more deadlines
+			found = wanted
+		}
+		if !has || found != wanted {
+			k.Fatalf("a restore with increments differs from %s. Its evidence of %s is %+v, want %+v", as, key, found, wanted)
+		}
+	}
+}
+
+func (k *kept) wantSameLines(as string, want, got []string) {
 	k.Helper()
 	only := func(these, others []string) string {
 		return strings.Join(slices.DeleteFunc(slices.Clone(these), func(line string) bool { return slices.Contains(others, line) }), "\n")
@@ -193,7 +224,7 @@ func (b *bench) restoredThroughout() {
 		if err != nil {
 			b.Fatalf("a restore with increments: %v", err)
 		}
-		k.wantSame("the shard", k.contents(whole.now), whole.contents(whole.now))
+		k.wantSame("the shard", k, whole, whole.now)
 	}
 	b.Cleanup(b.beforeWaiting)
 }

@@ -258,7 +258,7 @@ func TestIncrementsFollowASplitAndLoadInPartsIntoOtherRanges(t *testing.T) {
 		got = append(got, must(n, err).contents(child.now)...)
 		total.Add(n.state.Report().Backup.Tally)
 	}
-	k.wantSame("the shards", want, got)
+	k.wantSameLines("the shards", want, got)
 	plan, _, _ := backup.NewPlan(child.withIncrements(), 0)
 	for _, maxNotes := range []int{2, 1000} {
 		loader := backup.NewLoader(plan, wire.Everywhere, backup.Checkpoint{})

@@ -106,7 +106,7 @@ var incrementBugs = []bug{
 	{
 		name: "until-drops-later-notes", promise: check.Gone,
 		mistake: "A restore until a time ignores the deadlines that were brought forward after it.",
-		edits:   []edit{{"backup/sheaf.go", `s.reached == 0 || note.Time > s.reached || `, `s.reached == 0 || `}},
+		edits:   []edit{{"backup/owner.go", `note.Time <= o.reached && `, `o.reached != 0 && `}},
 		test:    untilAsABackup,
 	},
 	{

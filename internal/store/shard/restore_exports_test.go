@@ -1,0 +1,51 @@
+package shard_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAnExportRevivesNothingAfterARestoreWithIncrements(t *testing.T) {
+	inThread := func(path string, lifetime time.Duration) wire.Op {
+		op := put(path, "1", ttl(lifetime))
+		op.ExpiresWith = new(ns("chat"))
+		return op
+	}
+	derived := put("a/summary", "1", forever)
+	derived.Ancestors = []memory.Source{source("turns/1")}
+
+	k := newKept(t)
+	k.wait(time.Hour)
+	k.imports(k.foreign("a/copy", 1), wire.LineSaved)
+	k.putAll("a/touched", "a/overwritten", "a/summary", "turns/1")
+	k.ok("ana", inThread("chat/1", time.Hour), inThread("chat/2", time.Hour))
+	base := k.backUp()
+	k.wait(time.Minute)
+	k.putAll("a/copy")
+	lines := map[string]wire.Op{}
+	for _, path := range []string{"a/copy", "a/touched", "a/overwritten", "a/summary", "chat/1", "chat/2"} {
+		line := k.export(path)
+		line.Line.Record, line.Line.Revision = memory.Hash{}, 0 // without its origin
+		line.ExpiresWith = k.record(path).ExpiresWith
+		lines[path] = line
+	}
+	k.wait(time.Minute)
+	brief := ttl(time.Second)
+	k.ok("ana", touchFor("a/touched", brief), put("a/overwritten", "2", brief), put("a/copy", "2", brief), inThread("chat/1", time.Second), derived)
+	k.ok("ana", on(wire.EraseKey, "turns/1"))
+	k.wait(time.Minute)
+	k.ship()
+
+	for path, line := range lines {
+		n, _, err := k.restoreUntil(base, backup.Latest, wire.Everywhere, math.MaxInt)
+		must(n, err).send(n.request("ana", line))
+		if len(records(n.ok("ana", on(wire.Get, path)))) > 0 {
+			t.Errorf("%s is back", path)
+		}
+	}
+}
