@@ -98,7 +98,8 @@ func TestATargetIsEncryptedAndChangesItsKey(t *testing.T) {
 
 	term.restartWithKeys(nodes[:2], "old.key")
 	term.expect(0, "lethe backup", "It is not encrypted")
-	term.expect(0, "for i in $(seq 20); do lethe erase -o user$i --all --keep-open || exit; done && lethe backup verify --backup-key old.key "+dir, "2 memories live")
+	term.expect(0, "for i in $(seq 20); do lethe erase -o user$i --all --keep-open || exit; done && lethe backup verify "+dir, "2 memories live")
+	term.expect(1, "lethe backup verify --backup-key old.key "+dir, "not encrypted")
 	term.expect(1, "lethe backup stop --delete-backups && lethe backup "+dir, "the backup key is missing on node 3")
 	term.restartWithKeys(nodes[2:], "old.key")
 	term.expect(0, "lethe backup "+dir, "needs only key "+oldKey)

@@ -36,7 +36,7 @@ func (f *TargetFlags) with(ctx context.Context, work func(backup.Bucket, console
 	ended := make(chan error, 1)
 	go func() {
 		b := (&vault.Keeper{Keys: keys, Random: host.Random}).Wrap(target, wire.TargetIdentity{})
-		err := backup.Unlock(b)
+		err := backup.Unlock(b, len(keys) > 0)
 		if err == nil {
 			err = work(b, console{json: f.JSON})
 		}

@@ -34,15 +34,24 @@ func KeysOf(b Bucket) wire.TargetKeys {
 	return wire.TargetKeys{}
 }
 
-// Unlock comes first where no cluster says whether a target is encrypted.
-func Unlock(b Bucket) error {
+var errPlain = errors.New("the target is not encrypted, though a backup key was given, so anyone who can write there could have put it in place of yours; " +
+	"if you know that yours is plain, start the nodes, or run the command, without --backup-key")
+
+// Unlock comes first where no cluster says whether a target is encrypted. Whoever has a key trusts no plain one.
+func Unlock(b Bucket, needsEncryption bool) error {
 	if _, ok := b.(Vault); !ok {
 		return nil
 	}
-	if _, err := b.Get(LineageName); !errors.Is(err, ErrNoLineage) {
+	found, err := b.Get(LineageName)
+	switch {
+	case err != nil && !errors.Is(err, ErrNoLineage):
 		return err
+	case !needsEncryption || KeysOf(b).Operator != "":
+		return nil
+	case err != nil || found[0] == nil:
+		return ErrNoLineage
 	}
-	return nil
+	return errPlain
 }
 
 var errTakenPlain = errors.New("an earlier try has taken it up without encryption; empty it, or choose another")

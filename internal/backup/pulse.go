@@ -34,6 +34,8 @@ type pulse struct {
 	Templates []wire.TemplateList `json:"templates,omitempty"`  // from store floor 7
 	KeysSaved uint64              `json:"keys_saved,omitzero"`  // likewise: a revision of the API keys that the target has had
 	ProofKeys wire.ProofKeys      `json:"proof_keys,omitempty"` // likewise
+
+	CertificateFloor memory.Time `json:"certificate_floor,omitzero"` // likewise; the first release of that version passes over it
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
@@ -45,7 +47,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys})
+	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor})
 }
 
 var errNoPulse = errors.New("its peers miss what it has sent to the target, and their pulse does not arrive there, so it sees a clone; lead it to the same target")
@@ -57,6 +59,15 @@ func CheckPulse(b Bucket, after memory.Time) error {
 		return errNoPulse
 	}
 	return err
+}
+
+// certificateFloorAt returns that of the last pulse, or zero.
+func certificateFloorAt(b Bucket) (memory.Time, error) {
+	last, err := getOne[pulse](b, pulseName)
+	if unusable(err) {
+		return 0, nil
+	}
+	return last.CertificateFloor, err
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -51,21 +51,24 @@ func askAboutLoss(b Bucket, plan *wire.RestorePlan, restore *wire.Task, present 
 	if agrees(present) { // some of its nodes outlive the control group, and still write here
 		return nil, nil
 	}
+	const (
+		ifCopied = "If it went on at a copy of the target, restore from that copy, since a restore from here would undo its later erases. " +
+			"So would a restore from a target that was put back to an earlier state, or given up with `lethe backup stop --target-lost`"
+		ifNone = "If you know that no node saw a copy, and that the target was neither put back nor given up, give the time of that write as --lost-at (lost_at)"
+	)
 	var question string
 	switch {
 	case lostAt == 0 && restore.Rehearsal: // which misses later erases anyway
 		return nil, nil
 	case lostAt == 0:
-		question = "say when the cluster was lost, by its own clocks and to the second: --lost-at TIME (lost_at). Its last write to this target was at %[1]s. " +
-			"If it went on at a copy of the target, restore from that copy, since a restore from here would undo its later erases"
+		question = "say when the cluster was lost, by its own clocks and to the second: --lost-at TIME (lost_at). Its last write to this target was at %[1]s. " + ifCopied
 	case agrees(lostAt):
 		return nil, nil
 	case lostAt > written:
-		question = "the cluster was lost at %[2]s, but its last write to this target was at %[1]s. If it went on at a copy of the target, restore from that copy, " +
-			"since a restore from here would undo its later erases. If you know that no node saw a copy, give the time of that write as --lost-at (lost_at)"
+		question = "the cluster was lost at %[2]s, but its last write to this target was at %[1]s. " + ifCopied + ". " + ifNone
 	default:
 		question = "the cluster was lost at %[2]s, but its last write to this target was later, at %[1]s. Check that this is the right target, and find out when " +
-			"its last node stopped. If you know that no node saw a copy of the target, give the time of that write as --lost-at (lost_at)"
+			"its last node stopped. " + ifNone
 	}
 	return []string{fmt.Sprintf(question, written, lostAt)}, nil
 }

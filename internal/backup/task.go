@@ -31,6 +31,9 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 		return result, err
 	case wire.PlanTask:
 		result.Plan, result.Kept, err = planRestore(b, e, present)
+		if err == nil {
+			result.CertificateFloor, err = certificateFloorAt(b)
+		}
 		return result, err
 	case wire.ReleaseTask:
 		return result, release(b, e.Stream)
@@ -70,6 +73,7 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 		if err := putPulse(b, e, present); err != nil {
 			return result, err
 		}
+		result.Arrived = e.Awaited && checkOwner(b, e.Stream) == nil
 		result.KeysSaved, err = saveAPIKeys(b, e.Stream, e.APIKeys)
 		if e.Reserves {
 			_ = fillReserve(b) // the next pulse tries again
@@ -149,6 +153,9 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 // listen takes no claim, so a restore that it refuses has none to give back. An old
 // pulse tells nothing: the target may have only just come back.
 func listen(b Bucket, e *wire.Task, present memory.Time) (heard wire.Hearing, _ error) {
+	if err := Unlock(b, e.NeedsEncryption); err != nil {
+		return heard, err
+	}
 	last, err := getOne[pulse](b, pulseName)
 	if err != nil && !unusable(err) {
 		return heard, err
@@ -180,7 +187,7 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if e.Obstacle != nil {
 		return nil, nil, e.Obstacle
 	}
-	if err := Unlock(b); err != nil {
+	if err := Unlock(b, e.NeedsEncryption); err != nil {
 		return nil, nil, err
 	}
 	var claim uint64

@@ -326,7 +326,7 @@ func (m *Machine) Pulse() *wire.Task {
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
 	e.Templates, e.KeysSaved, e.ProofKeys = m.templates, b.KeysSaved, m.signing.Public
-	e.Reserves = m.wantsIncrements()
+	e.Reserves, e.CertificateFloor = m.wantsIncrements(), m.cluster.CertificateFloor
 	if m.owesKeys() {
 		e.APIKeys = m.keysToSave()
 	}

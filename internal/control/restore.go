@@ -129,6 +129,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0, Identity: b.Order.Identity,
 			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates, ProofKeys: m.signing.Public, Floor: m.floors.Store.Version,
+			CertificateFloor: m.cluster.CertificateFloor,
 		}
 		if m.mendsBackups() {
 			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling

@@ -237,6 +237,7 @@ func TestARestoreAfterARepairGoesByNoLostExtension(t *testing.T) {
 func TestARefusedRepairChangesNothing(t *testing.T) {
 	for cause, harm := range map[string]func(*wreck){
 		"has no backup target": func(w *wreck) {
+			clear(w.objects.Bucket)
 			w.until("the target is gone", func() bool {
 				return w.call(wire.Call{Verb: wire.StopBackups, Backup: &wire.BackupCall{TargetLost: true}}).Backups.State == wire.NoTarget
 			})

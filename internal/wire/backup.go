@@ -248,6 +248,10 @@ type Task struct {
 	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had
 	Reserves  bool   `json:"-"` // Pulse: increments could fill the target, so it is to keep room for evidence
 
+	CertificateFloor memory.Time `json:"-"` // Own and Pulse
+	Awaited          bool        `json:"-"` // Pulse: a caller waits to hear whether it has arrived
+	NeedsEncryption  bool        `json:"-"` // Listen and Plan: the nodes have a backup key
+
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
 	UndoLeap  bool  `json:"-"` // Plan: the operator says that the lost cluster's clocks were ahead
@@ -287,6 +291,9 @@ type TaskResult struct {
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
 	Keys     TargetKeys     `json:"keys,omitzero"`     // of an encrypted target
 	Heard    Hearing        `json:"-"`                 // of a Listen
+	Arrived  bool           `json:"-"`                 // an awaited Pulse is at the target, and no restore had claimed that
+
+	CertificateFloor memory.Time `json:"-"` // of a Plan: the lost cluster's
 
 	// From store floor 7.
 	KeysSaved uint64     `json:"keys_saved,omitzero"` // the revision of a Pulse's APIKeys, once that is safe

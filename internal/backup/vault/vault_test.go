@@ -33,7 +33,7 @@ func unknown(b backup.Bucket, keys ...vault.Key) backup.Vault {
 
 func identityOf(t *testing.T, raw backup.Bucket) wire.TargetIdentity {
 	v := with(raw, first, second)
-	check(t, backup.Unlock(v))
+	check(t, backup.Unlock(v, false))
 	return wire.TargetIdentity{Encrypted: true, DataKey: v.Keys().Data}
 }
 

@@ -16,7 +16,7 @@ var ErrNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this gr
 
 // Call answers a call that its caller may make.
 func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
-	switch reply = c.date(call, reply); {
+	switch reply = c.date(call, c.onceSaved(call.Verb, reply)); {
 	case !c.group.Leading():
 		c.redirect(now, reply)
 	case c.state.View() == nil:
@@ -48,6 +48,8 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		})
 	case call.Verb == wire.RaiseCertificateFloor:
 		c.raiseCertificateFloor(call, now, reply)
+	case c.givesUpTarget(call):
+		c.giveUpIfLost(call, now, reply)
 	case control.BearsOnNames(call.Verb), call.Verb == wire.RegisterTemplates:
 		c.awaitTurn(waitingCall{call, reply}, now)
 	default:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -24,6 +25,22 @@ func (c *Controller) raiseCertificateFloor(call *wire.Call, now time.Duration, r
 		return
 	}
 	c.enqueue(call, now, reply)
+}
+
+// inheritCertificateFloor has a restore wait until this cluster bars what the lost one did, or else refuses it.
+func (c *Controller) inheritCertificateFloor(floor memory.Time, now time.Duration) error {
+	if !c.Secure || floor <= c.state.View().Map.CertificateFloor {
+		return nil
+	}
+	err := backup.ErrTooSoon
+	if !c.AwaitsCheckIns(now) {
+		c.raiseCertificateFloor(&wire.Call{Verb: wire.RaiseCertificateFloor, CertificateFloor: floor}, now, func(r wire.Reply) {
+			if r.Err != nil && (r.Err.Code == memory.Conflict || r.Err.Code == memory.NeedsFloor) { // those come at once
+				err = fmt.Errorf("the lost cluster had barred the certificates from before %s, so first run `lethe certs floor` here: %s", floor, r.Err.Message)
+			}
+		})
+	}
+	return err
 }
 
 func (c *Controller) checkNoneBarred(call *wire.Call, now time.Duration) *memory.Error {

@@ -87,6 +87,7 @@ type Controller struct {
 	tasks, pulses runner
 	retakes       retakes
 	savedKeys     savedKeys
+	savedSettings []byte // that the target is known to have
 
 	questions []question
 	returns   map[wire.NodeID]comeback

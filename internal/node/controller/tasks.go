@@ -15,8 +15,9 @@ type runner struct {
 	last    wire.TaskKind
 	nextAt  time.Duration // for another of that kind
 	heard   wire.Hearing
-	keys    uint64 // the latest revision of the API keys that it has tried to save
-	unlucky int    // tries in a row that have ended in a failure which passes
+	keys    uint64         // the latest revision of the API keys that it has tried to save
+	unlucky int            // tries in a row that have ended in a failure which passes
+	waiters []*pulseWaiter // for the next pulse
 }
 
 // passingTries is how often a task is tried, about three seconds apart, before such a failure refuses a restore or a new target.
@@ -36,7 +37,13 @@ func (r *runner) triesAgain(task *wire.Task, err error) bool {
 // runner of its own, since other tasks can take long.
 func (c *Controller) runTasks(now time.Duration) {
 	c.run(&c.tasks, c.state.Task, 2*evidence.Retry, now)
-	c.run(&c.pulses, c.state.Pulse, backup.PulseEvery, now)
+	c.runPulse(now)
+}
+
+func (c *Controller) runPulse(now time.Duration) {
+	if c.group.Ready() {
+		c.run(&c.pulses, c.state.Pulse, backup.PulseEvery, now)
+	}
 }
 
 func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Duration) {
@@ -48,7 +55,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		return
 	}
 	hasNewKeys := task.APIKeys != nil && task.APIKeys.Revision > r.keys && c.mostHaveSaved(task.APIKeys.Revision) // a revocation waits for them
-	if task.Kind == r.last && now < r.nextAt && !hasNewKeys {
+	if task.Kind == r.last && now < r.nextAt && !hasNewKeys && len(r.waiters) == 0 {
 		return
 	}
 	if hasNewKeys {
@@ -58,6 +65,9 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	if task.Kind == wire.PulseTask && task.Identity.Encrypted {
 		task.Key = c.keyHolders(now).preferred()
 	}
+	waiters := r.waiters
+	r.waiters, task.Awaited = nil, len(waiters) > 0
+	task.NeedsEncryption = c.keyHolders(now).anyKey()
 	var result wire.TaskResult
 	nonce := c.group.Nonce()
 	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
@@ -68,7 +78,14 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		return err
 	}, func(err error, now time.Duration) {
 		r.busy, r.nextAt, r.heard, result.Task = false, now+every, result.Heard, *task
+		for _, w := range waiters {
+			w.end(result.Arrived, now)
+		}
+		if err == nil {
+			err = c.inheritCertificateFloor(result.CertificateFloor, now)
+		}
 		if err != nil {
+			result.Plan = nil
 			result.Problem = err.Error()
 		}
 		if result.KeysSaved != 0 && !c.mostHaveSaved(result.KeysSaved) {
