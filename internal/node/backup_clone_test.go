@@ -137,7 +137,7 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 			c, target := newClusterWithDirectory(t)
 			m := c.members[0]
 			m.kill()
-			original, pulse := m.disk.Copy(), target.Bucket["pulse"]
+			original, witness, pulse := m.disk.Copy(), m.witness, target.Bucket["pulse"]
 			m.start()
 			c.do(put("later", time.Hour))
 			if c.wait(3 * time.Second); story.erases {
@@ -148,6 +148,9 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 
 			m.disk, m.witness, m.mayStop, m.nextWorkTakes = original, nil, true, 2*time.Second
 			away := story.away
+			if away { // the copy ran on another machine; after a reboot this one would wait for the target
+				m.witness = witness
+			}
 			c.configure = func(cfg *node.Config) {
 				cfg.OpenTarget = func(string) (backup.Bucket, error) {
 					if away {
@@ -229,11 +232,16 @@ func TestNoEraseIsUndoneJustAfterAllRunningNodesSawOneClone(t *testing.T) {
 
 func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {
 	c, target := newClusterWithDirectory(t)
+	c.bucket = unreadable{target}
+	c.members[0].restart()
+	c.expect("drink", 1)
 	for _, seen := range []backup.Bucket{unreadable{target}, target, target, unreadable{target}, unreadable{target}, target} {
 		c.bucket = seen
 		c.members[0].crash()
 		c.members[0].start()
-		c.expect("drink", 1)
+		if _, away := seen.(unreadable); !away {
+			c.expect("drink", 1)
+		}
 		c.wait(3 * time.Second)
 	}
 }

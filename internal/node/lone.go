@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,20 +16,24 @@ import (
 )
 
 // A lone node has no peer to tell it that a copy of its store has gone on, but its backup target may.
-// So after a start it writes nothing there before it has looked, and serves only then, or if the target is away.
+// So after a start it writes nothing there before it has looked, and serves only then. If the target is away,
+// a node that has merely restarted serves all the same. One that has rebooted waits, since its mounts may have changed.
 
-// vettingPatience is how long calls wait for a target that does not answer.
+// vettingPatience is how long calls wait for a target that does not answer, unless the node insists.
 const vettingPatience = 5 * time.Second
 
 var (
-	errVetting      = memory.Errorf(memory.Unavailable, "the node has just started, and is comparing its store with the backup target; try again")
-	errBehindTarget = fmt.Errorf("%w, as its backup target shows", ErrBehindWitness)
+	errVetting = memory.Errorf(memory.Unavailable, "the node must compare its store with the backup target before it serves; "+
+		"if the target is away, bring it back, or give it up with `lethe backup stop --target-lost`")
+	errUnknownToTarget = errors.New("the backup target knows nothing of this cluster: it was emptied, or is not mounted")
+	errBehindTarget    = fmt.Errorf("%w, as its backup target shows", ErrBehindWitness)
 )
 
 type vetting struct {
 	holdsCalls atomic.Bool
 
 	owed, busy bool
+	insists    bool // on an answer from its own target
 	retryAt    time.Duration
 	waiting    []func(err error) // work at the target
 }
@@ -43,12 +48,16 @@ func (n *Node) isAlone() bool {
 
 func (n *Node) beginVetting() {
 	n.vetting.owed = n.isAlone() && n.view.Load() != nil
+	n.vetting.insists = !n.syncer.DiskCurrent || n.identity.Unvetted != nil // an earlier start may have been the reboot
 	n.vetting.holdsCalls.Store(n.vetting.owed)
 }
 
 // vet runs on each tick.
 func (n *Node) vet(now time.Duration) {
 	v := &n.vetting
+	if v.busy && n.view.Load().Orders.Backup.Stream.ID == 0 { // a look at a target that was given up may never end
+		v.holdsCalls.Store(false)
+	}
 	switch {
 	case !v.owed || v.busy || now < v.retryAt:
 		return
@@ -83,8 +92,16 @@ func (n *Node) compareWithTarget(stream wire.Stream, known wire.TargetIdentity, 
 	}
 	tips, tick := make([]backup.Tip, len(journals)), *n.identity.Unvetted
 	v.busy = true
-	n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
+	insists := v.insists
+	if !insists {
+		n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
+	}
 	n.visitTarget(stream.Location, known.OfAnyCopy(), func(b backup.Bucket) error { // a copy of the target proves as much
+		if insists {
+			if tenure, err := backup.TenureOf(b, stream.ID); tenure == backup.Unknown {
+				return cmp.Or(err, errUnknownToTarget)
+			}
+		}
 		pulsed, err := backup.PulsedTick(b, stream.ID)
 		if pulsed > tick {
 			return errBehindTarget
@@ -135,7 +152,7 @@ func (n *Node) endVetting(now time.Duration) {
 func (v *vetting) end(err error, now time.Duration) {
 	waiting := v.waiting
 	v.owed, v.busy, v.retryAt, v.waiting = err != nil, false, now+evidence.Retry, nil
-	v.holdsCalls.Store(false)
+	v.holdsCalls.Store(v.owed && v.insists && v.holdsCalls.Load())
 	for _, resume := range waiting {
 		resume(err)
 	}

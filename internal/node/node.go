@@ -90,6 +90,8 @@ type Config struct {
 	SortsEagerly bool // have every list by key ask for its namespace's sorted keys
 	Logger       *slog.Logger
 	Observer     Observer // may be nil
+	// BeforeLowering may be nil. It sees the exact epochs of a reply that will show lower ones, for the simulator's checker.
+	BeforeLowering func(exact *wire.Response, present memory.Time)
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
 	BackupKeys vault.Keys // the one that the target should have comes first
@@ -153,13 +155,14 @@ type Node struct {
 	delays    delays
 	stopped   atomic.Bool
 
-	held      bool // see window.go
-	eraseAges eraseAges
-	vetting   vetting
-	firstTime firstTime
-	lookout   evidence.Lookout
-	reach     targetReach
-	vaults    vault.Keeper
+	held       bool // see window.go
+	eraseAges  eraseAges
+	vetting    vetting
+	succession succession
+	firstTime  firstTime
+	lookout    evidence.Lookout
+	reach      targetReach
+	vaults     vault.Keeper
 
 	writes         write.Server
 	identity       identity
@@ -286,6 +289,7 @@ func (n *Node) Tick() {
 		n.bookmarkTime(now)
 		n.askTargetForTime(now)
 		n.vet(now)
+		n.lookForSuccessor(now)
 		for _, g := range n.sleep.awake {
 			g.tick(now)
 		}

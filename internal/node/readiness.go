@@ -21,6 +21,8 @@ func (n *Node) obstacle(now time.Duration) string {
 		return n.certificateFault(now)
 	case n.vetting.holdsCalls.Load():
 		return errVetting.Message
+	case n.succession.restored.Load():
+		return errRestoredElsewhere.Message
 	case n.belowWindow():
 		return n.errBelowWindow().Message
 	case n.sidelines.standing.Of(n.cfg.ID) != 0:

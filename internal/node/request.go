@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -63,8 +64,10 @@ func (n *Node) route(from sender, req *request) {
 	}
 	var sign replica.Sign
 	var follows bool
+	var replaced *memory.Error
 	if req.shard = (*n.shards.Load())[req.Shard]; req.shard != nil {
 		sign, follows = req.shard.replica.Follows(req.Arrived)
+		replaced = req.shard.refusalIfReplaced()
 	}
 	shed := n.sift(req)
 	switch s, doubt := req.shard, n.clock.Doubt(); {
@@ -81,6 +84,8 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errNoReplica)
 	case n.vetting.holdsCalls.Load():
 		req.refuse(errVetting)
+	case replaced != nil:
+		req.refuse(replaced)
 	case !s.fenced(n.oldestFloor()):
 		s.onLoop(req, func(now time.Duration) { s.takeBelowWindow(req, now) })
 	case req.Present == 0:
@@ -182,7 +187,40 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 	return shard.Check(req.wire())
 }
 
+// answer is the way of every reply, so that none shows an epoch which could be given out again.
 func (req *request) answer(resp *wire.Response) {
+	s := req.shard
+	if s == nil || s.evidence.HasShippedEpochs(resp) {
+		req.send(resp)
+		return
+	}
+	s.onLoop(req, func(time.Duration) {
+		s.evidence.AwaitEpochs(resp, func(shipped bool) {
+			if shipped {
+				req.send(resp)
+			} else {
+				req.sendLowered(resp)
+			}
+		})
+	})
+}
+
+func (req *request) sendLowered(resp *wire.Response) {
+	switch s := req.shard; {
+	case s.Shown().Founded():
+		if tell := s.node.cfg.BeforeLowering; tell != nil {
+			tell(resp, req.Present)
+		}
+		s.evidence.LowerEpochs(req.wire(), resp)
+		req.send(resp)
+	case req.Writes() || req.Renews():
+		req.send(wire.Refusal(write.ErrUnknown))
+	default:
+		req.send(wire.Refusal(errNoReplica))
+	}
+}
+
+func (req *request) send(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	resp.Timed, resp.Waited = req.Timeout > 0, req.queued
 	req.dateErases(resp)

@@ -40,7 +40,8 @@ type shardGroup struct {
 	largeReads shard.LargeReads
 	repairing  repairing
 
-	restoreSeen atomic.Pointer[restoreSeen]
+	restoreSeen  atomic.Pointer[restoreSeen]
+	repairsBegun atomic.Uint64 // as the backup target shows, if this replica has missed one
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {

@@ -115,12 +115,17 @@ type awaitedNote struct {
 // Await calls done once the target has a note, or with a refusal if that takes too long.
 func (s *Shipper) Await(note Note, done func(unconfirmed *memory.Error)) {
 	now := s.loop.Now()
-	awaited, giveUpAt := &awaitedNote{note, done}, now+patience
-	if s.settle(awaited) {
-		return
-	}
+	giveUpAt := now + patience
 	if s.failure != nil {
 		giveUpAt = max(s.failingSince+patience, now+2*Retry)
+	}
+	s.awaitUntil(note, giveUpAt, done)
+}
+
+func (s *Shipper) awaitUntil(note Note, giveUpAt time.Duration, done func(unconfirmed *memory.Error)) {
+	awaited := &awaitedNote{note, done}
+	if s.settle(awaited) {
+		return
 	}
 	s.waiting = append(s.waiting, awaited)
 	s.loop.At(giveUpAt, func(time.Duration) {
@@ -129,7 +134,7 @@ func (s *Shipper) Await(note Note, done func(unconfirmed *memory.Error)) {
 			done(s.unconfirmed())
 		}
 	})
-	s.loop.At(now, s.Ship) // after the other entries that apply with this one
+	s.loop.At(s.loop.Now(), s.Ship) // after the other entries that apply with this one
 }
 
 func (s *Shipper) unconfirmed() *memory.Error {

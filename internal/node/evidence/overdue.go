@@ -24,7 +24,7 @@ var (
 
 // overdue is a journal.Overdue for reads, which run off the loop.
 type overdue struct {
-	mu    sync.Mutex
+	mu    sync.RWMutex
 	index journal.Overdue
 	clear atomic.Pointer[rules.Rules] // the last whose policies the target had, or nil
 

@@ -63,7 +63,7 @@ type Shard interface {
 }
 
 // A Shipper sends a shard's journal to the backup target, one shipment at a time,
-// so the notes that gather meanwhile share the next. All but CheckRead belongs to the loop.
+// so the notes that gather meanwhile share the next. It belongs to the loop, unless a method says otherwise.
 type Shipper struct {
 	shard   Shard
 	loop    sched.Loop

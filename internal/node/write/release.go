@@ -67,9 +67,18 @@ func (w *Write) release(at time.Duration, resp *wire.Response) {
 	case at != 0:
 		s.Loop.At(at, func(time.Duration) { w.release(0, resp) })
 	case w.snapshot != nil && resp.Err == nil:
-		w.answerFresh(resp)
+		w.answerBatch(resp)
 	default:
 		w.answer(resp)
+	}
+}
+
+// answerBatch does the waiting for its epochs first, while its validity can still be extended.
+func (w *Write) answerBatch(resp *wire.Response) {
+	if shipper := w.shard.evidence; shipper.HasShippedEpochs(resp) {
+		w.answerFresh(resp)
+	} else {
+		shipper.AwaitEpochs(resp, func(bool) { w.answerFresh(resp) })
 	}
 }
 

@@ -48,6 +48,7 @@ type keeping struct {
 	wasCloned    bool
 	lastRead     []sighting
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
+	exactEpochs  exactEpochs
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
 
 	written       []check.Written

@@ -16,7 +16,7 @@ import (
 // or not the backup target has its note. Until it has, a restore would bring them back. So no answer
 // may show that they have gone.
 
-// Overdue is an index of those notes. Like Owed it is a cache, and its zero value is ready.
+// Overdue is an index of those notes, and of the erases. Like Owed it is a cache, and its zero value is ready.
 type Overdue struct {
 	stream        wire.Stream
 	shipped, read uint64 // it has the notes after the one, up to the other
@@ -24,6 +24,7 @@ type Overdue struct {
 	count         int
 	rest          owedDeadline // the earliest of those beyond maxOverdue, and their last note
 	policies      map[barrier.Policy]uint64
+	erases        owedErases
 }
 
 type owedDeadline struct {
@@ -68,6 +69,7 @@ func (o *Overdue) Shipped(stream wire.Stream, note uint64) uint64 {
 			delete(o.byPlace, place)
 		}
 	}
+	o.erases.forget(note)
 	maps.DeleteFunc(o.policies, func(_ barrier.Policy, last uint64) bool { return last <= note })
 	if o.shipped = note; o.rest.note <= note {
 		o.rest = owedDeadline{}
@@ -91,6 +93,8 @@ func (o *Overdue) CatchUp(r kv.Reader, s Shard, earlier *rules.Rules) (more bool
 		switch {
 		case err != nil:
 			return false
+		case note.Epoch != 0:
+			o.erases.add(o.read+1, note)
 		case note.Deadline != 0:
 			o.addDeadline(o.read+1, note)
 		case note.Era != nil && s.mayCapAnew(note.Era):

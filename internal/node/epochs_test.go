@@ -1,0 +1,86 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// shownEpoch returns the highest in the leader's reply.
+func (c *cluster) shownEpoch(ops ...wire.Op) uint64 {
+	c.Helper()
+	var resp wire.Response
+	if err := codec.Decode(c.leader().exchange(c.request(ops...)), &resp); err != nil || resp.Err != nil {
+		c.Fatal(err, resp.Err)
+	}
+	epoch := resp.Epoch
+	for _, result := range resp.Results {
+		epoch = max(epoch, result.Epoch)
+	}
+	return epoch
+}
+
+func TestAGuardSeesTheFirstEraseAfterARepair(t *testing.T) {
+	w := newWreck(t, saving("old", "secret"))
+	var readAt uint64
+	w.loseAfter(func() {
+		if w.objects.down = true; w.confirms(eraseKey("old")) {
+			t.Fatal("the erase is confirmed without its evidence")
+		}
+		readAt = w.shownEpoch(get("secret"))
+	})
+	w.objects.down = false
+	w.repair()
+	w.do(eraseKey("secret"))
+
+	fact := put("fact", time.Hour)
+	fact.IfEpoch = &readAt
+	if code := w.codeOf(w.owner, fact); code != memory.StaleEpoch {
+		t.Errorf("a put of what was read before the erase, at epoch %d, gets %q", readAt, code)
+	}
+}
+
+func TestNoReplyShowsAnEpochThatTheTargetLacks(t *testing.T) {
+	c, target := newClusterWithTarget(t)
+	saving("first", "second", "third", "kept")(c)
+	c.do(eraseKey("first"))
+	if target.down = true; c.confirms(eraseKey("second")) || c.confirms(eraseKey("third")) {
+		t.Fatal("an erase is confirmed without its evidence")
+	}
+	expect := func(epoch uint64) {
+		t.Helper()
+		note := put("note", time.Hour)
+		for _, ops := range [][]wire.Op{{get("kept")}, {{Kind: wire.List, Limit: 10}}, {note}, {get("kept"), note}} {
+			if shown := c.shownEpoch(ops...); shown != epoch {
+				t.Errorf("%d operations, the first of kind %d, show epoch %d, want %d", len(ops), ops[0].Kind, shown, epoch)
+			}
+		}
+	}
+	expect(1)
+	c.members[0].kill()
+	c.members[0].start()
+	c.expect("second", 0)
+	expect(1)
+
+	target.down = false
+	c.wait(2 * time.Second)
+	expect(3)
+}
+
+func TestAReadBesideAnEraseWaitsForItsEpoch(t *testing.T) {
+	c, target := newClusterWithTarget(t)
+	saving("erased", "kept")(c)
+	c.wait(time.Second)
+	m := c.members[0]
+	var read wire.Response
+	target.meanwhile = func() {
+		m.node.Handle(c.request(get("kept")), func(reply []byte) { _ = codec.Decode(reply, &read) })
+	}
+	c.do(eraseKey("erased"))
+	if read.Err != nil || read.Epoch != 1 {
+		t.Errorf("a get during the shipment shows epoch %d, and %v", read.Epoch, read.Err)
+	}
+}

@@ -1,0 +1,101 @@
+package evidence
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A repair or a restore goes on from an owner's last epoch at the target. It gives any later one out again,
+// and a guard that held that one would miss the new erase. So no reply shows an epoch whose evidence the
+// target may lack. It waits for the shipment. Once the target has been away for as long as an erase waits,
+// it shows the last epoch that is there. An epoch that is too low only makes a guard refuse.
+
+// lastEpoch returns the highest that a response shows.
+func lastEpoch(resp *wire.Response) uint64 {
+	if resp.Err != nil {
+		return 0
+	}
+	epoch := resp.Epoch
+	for i := range resp.Results {
+		epoch = max(epoch, resp.Results[i].Epoch)
+	}
+	return epoch
+}
+
+// HasShippedEpochs reports, on any goroutine and without waiting, that a response needs neither AwaitEpochs nor LowerEpochs.
+func (s *Shipper) HasShippedEpochs(resp *wire.Response) bool {
+	epoch := lastEpoch(resp)
+	if epoch == 0 {
+		return true
+	}
+	state, o := s.shard.Shown(), &s.overdue
+	if !state.Founded() {
+		return false
+	}
+	j := state.Journaled().Journal
+	if j.Shipped >= j.Last.Note {
+		return true
+	}
+	if j.AwaitsParent() || !o.mu.TryRLock() {
+		return false
+	}
+	defer o.mu.RUnlock()
+	return o.index.ShippedEpoch(state.Journaled(), resp.Place, epoch) == epoch
+}
+
+// AwaitEpochs calls done once the target has the evidence of a response's epochs, or is late with it.
+func (s *Shipper) AwaitEpochs(resp *wire.Response, done func(shipped bool)) {
+	if s.indexOverdue() {
+		s.loop.Post(func(time.Duration) { s.AwaitEpochs(resp, done) })
+		return
+	}
+	now, state, epoch := s.loop.Now(), s.shard.Shown(), lastEpoch(resp)
+	switch left := patience - s.Lag(now); {
+	case s.shippedEpoch(state, resp.Place, epoch) == epoch:
+		done(true)
+	case left <= 0 || !state.Founded():
+		done(false)
+	default:
+		j := state.Journal()
+		s.awaitUntil(Note{j.Stream, j.Last.Note}, now+left, func(unconfirmed *memory.Error) { done(unconfirmed == nil) })
+	}
+}
+
+// LowerEpochs has a response show no epoch beyond the target's. It leaves those that name an erase: the request's
+// own are confirmed by now, and the one that a get has found is nothing to base a put on.
+func (s *Shipper) LowerEpochs(req *wire.Request, resp *wire.Response) {
+	shipped := s.shippedEpoch(s.shard.Shown(), resp.Place, lastEpoch(resp))
+	resp.Epoch = min(resp.Epoch, shipped)
+	for i := range resp.Results {
+		if kind := req.Ops[i].Kind; kind != wire.Get && !kind.Erases() {
+			resp.Results[i].Epoch = min(resp.Results[i].Epoch, shipped)
+		}
+	}
+}
+
+// shippedEpoch looks at this shard's journal, for itself or for a child.
+func (s *Shipper) shippedEpoch(own *shard.State, place memory.Hash, epoch uint64) uint64 {
+	if !own.Founded() {
+		return 0
+	}
+	o := &s.overdue
+	o.mu.Lock()
+	j, _ := o.catchUp(s.shard, own)
+	epoch = o.index.ShippedEpoch(own.Journaled(), place, epoch)
+	o.mu.Unlock()
+	if !j.AwaitsParent() {
+		return epoch
+	}
+	parent := s.shard.ShipperOf(j.Parent.Shard)
+	if parent == nil {
+		return 0
+	}
+	theirs := parent.shard.Shown()
+	if !holdsSplit(theirs, j) {
+		return 0
+	}
+	return parent.shippedEpoch(theirs, place, epoch)
+}

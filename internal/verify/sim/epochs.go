@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// In an outage of the backup target, a reply shows the owner's last epoch that is there. The checker orders
+// calls by their exact epochs, so the nodes tell those aside.
+
+type replyID struct {
+	place    memory.Hash
+	present  memory.Time
+	results  int
+	revision uint64 // of the last
+}
+
+func idOfReply(resp *wire.Response, present memory.Time) replyID {
+	id := replyID{place: resp.Place, present: present, results: len(resp.Results)}
+	if id.results > 0 {
+		id.revision = resp.Results[id.results-1].Revision
+	}
+	return id
+}
+
+// exactEpochs has those of each result, and then the reply's own.
+type exactEpochs map[replyID][]uint64
+
+func (w *world) noteExactEpochs(resp *wire.Response, present memory.Time) {
+	var epochs []uint64
+	for i := range resp.Results {
+		epochs = append(epochs, resp.Results[i].Epoch)
+	}
+	if w.exactEpochs == nil {
+		w.exactEpochs = exactEpochs{}
+	}
+	w.exactEpochs[idOfReply(resp, present)] = append(epochs, resp.Epoch)
+}
+
+func (w *world) withExactEpochs(shown *wire.Response) *wire.Response {
+	epochs := w.exactEpochs[idOfReply(shown, shown.Now)]
+	if epochs == nil {
+		return shown
+	}
+	exact := *shown
+	exact.Epoch, exact.Results = epochs[len(shown.Results)], slices.Clone(shown.Results)
+	for i := range exact.Results {
+		exact.Results[i].Epoch = epochs[i]
+	}
+	return &exact
+}
