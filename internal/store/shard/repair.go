@@ -161,6 +161,18 @@ func (st *step) rememberMissedErases(place memory.Hash, before, after uint64) {
 	st.remember(missedErasesID(st.rules.Hasher), &wire.Response{Place: place, Epoch: after, Results: []wire.Result{{Epoch: before}}})
 }
 
+// missedErases returns those epochs, or zeros.
+func (st *step) missedErases(place memory.Hash) (before, after uint64, _ error) {
+	missed, err := st.recall(place, missedErasesID(st.rules.Hasher))
+	if missed == nil {
+		return 0, 0, err
+	}
+	if len(missed.response.Results) != 1 {
+		return 0, 0, codec.ErrMalformed
+	}
+	return missed.response.Results[0].Epoch, missed.response.Epoch, nil
+}
+
 // checkLostPuts keeps a retry with a late not-after time from bringing back what a missed erase has taken.
 // It leaves a put that names an epoch to that condition, which fails if the epoch is from before those erases.
 func (w *writing) checkLostPuts() (*memory.Error, error) {
@@ -168,14 +180,10 @@ func (w *writing) checkLostPuts() (*memory.Error, error) {
 	if w.rules.Repair.Count == 0 || from > memory.Time(w.rules.RevisionBase) || o.Epoch() == 0 || w.req.Guard != nil {
 		return nil, nil
 	}
-	missed, err := w.recall(o.Place(), missedErasesID(w.rules.Hasher))
-	if missed == nil {
+	before, after, err := w.missedErases(o.Place())
+	if after == 0 {
 		return nil, err
 	}
-	if len(missed.response.Results) != 1 {
-		return nil, codec.ErrMalformed
-	}
-	before, after := missed.response.Results[0].Epoch, missed.response.Epoch
 	erases := o.ErasesBetween(before, after, from)
 	for i := range w.req.Ops {
 		op := &w.req.Ops[i]

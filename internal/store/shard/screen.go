@@ -19,8 +19,11 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
-	_, outcome, err := st.screen(req)
+	place, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
+		if mayRepeat, err := st.mayRepeatKeptWrite(place, req); mayRepeat || err != nil {
+			return inDoubt(mayRepeatKeptWords), err
+		}
 		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkFindable(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}

@@ -1,0 +1,61 @@
+package node_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// retriable returns a function that sends one write under the same idempotency key each time.
+func (c *cluster) retriable(op wire.Op) (send func() memory.Code) {
+	req := c.newRequest(op)
+	req.Fingerprint = 1
+	return func() memory.Code {
+		c.until("a node serves", func() bool { return c.leader() != nil })
+		return c.leader().begin(bytes.Clone(req.Frame()))()
+	}
+}
+
+func (c *cluster) mustPass(code memory.Code) {
+	c.Helper()
+	if code != "" {
+		c.Fatal(code)
+	}
+}
+
+func TestTheRetryOfAnEraseThatARepairHasKeptTakesNoLaterPut(t *testing.T) {
+	w := newWreck(t, saving("old", "other"))
+	clearing := w.retriable(wire.Op{Kind: wire.EraseOwner})
+	w.loseAfter(func() { w.mustPass(clearing()) })
+	w.repair()
+	later := put("later", time.Hour)
+	later.IfEpoch = new(uint64(1))
+	w.do(later)
+
+	if code := clearing(); code != memory.OutcomeUnknown {
+		t.Errorf("the retry gets %q", code)
+	}
+	w.expect("later", 1)
+	w.mustPass(w.retriable(eraseKey("other"))())
+	w.mustPass(w.codeOf(w.owner, wire.Op{Kind: wire.EraseOwner}))
+	w.expect("later", 0)
+}
+
+func TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing(t *testing.T) {
+	w := newWreck(t, func(c *cluster) { c.do(wire.ClosingErase()) })
+	reopening := w.retriable(wire.Op{Kind: wire.ReopenOwner})
+	w.loseAfter(func() { w.mustPass(reopening()) })
+	w.repair()
+	w.do(wire.ClosingErase())
+
+	if code := reopening(); code != memory.OutcomeUnknown {
+		t.Errorf("the retry gets %q", code)
+	}
+	if code := w.codeOf(w.owner, put("late", time.Hour)); code != memory.OwnerClosed {
+		t.Errorf("a put gets %q", code)
+	}
+	w.mustPass(w.codeOf(w.owner, wire.Op{Kind: wire.ReopenOwner}))
+}

@@ -1,0 +1,19 @@
+# A repair keeps an erase, and forgets its idempotency key
+
+**Found by** a tester of the core.
+
+**How it showed.** A clearing was confirmed under an idempotency key, and a survivor that had missed it took it from the target. Its retry then applied again, and took a put that was confirmed after the repair.
+The retry of a reopening likewise ended a later closing.
+
+**Cause.** A note at the target has no request id, so the survivor remembers no outcome.
+
+**Fix.** To put the id into the note would change a stored form. So for 10 minutes the leader refuses, before the log, what could do harm if it is a retry (`store/shard/lost_keys.go`):
+an erase under a key that has the scope of a missed one, if the owner has a later put, and a reopening under a key of an owner that was closed since the loss. They get `outcome_unknown`.
+
+**Cost.** A new erase or reopening of that shape is refused too, unless it comes without a key. A retry that can take nothing still applies, with a new epoch and receipt.
+The scope is compared by its current name, so an erase of a namespace that a re-key has touched may be missed.
+
+**Still open.** The retry of a lost put brings back a memory that a missed, shortened deadline had ended. Such notes leave no memo, and only a new effect of the repair's entry could add one.
+The survivor could keep them in memory, but would lose them with its lead. `TestTheRetryOfALostPutRevivesNoExpiredMemory` is expected to fail.
+
+**Tests.** `TestTheRetryOfAnEraseThatARepairHasKeptTakesNoLaterPut`, `TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing`.
