@@ -549,3 +549,23 @@ func TestAFounderOnAnEmptyDiskAndANewAddressSaysWhatToDo(t *testing.T) {
 		t.Errorf("its status says %q", fault)
 	}
 }
+
+func TestANodeWithoutAReplicaReturnsOnAFormerStoreAtANewAddress(t *testing.T) {
+	c := newCluster(t, 3)
+	id := c.knownMap().ID()
+	c.configure = func(cfg *node.Config) { cfg.ClusterID = id }
+	m := c.joinAs(memory.StoreVersion)
+	c.wait(time.Second)
+	m.kill()
+	former, witness := m.disk, m.witness
+	m.disk, m.witness = memkv.New(), nil
+	m.start()
+	c.wait(time.Second)
+	if len(m.groups()) > 0 {
+		t.Fatalf("the node has %+v", m.groups())
+	}
+	m.kill()
+	m.disk, m.witness, m.movedTo = former, witness, "elsewhere"
+	m.start()
+	c.awaitAddresses()
+}

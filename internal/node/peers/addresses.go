@@ -200,8 +200,8 @@ func (o *Office) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) 
 			// It does not displace one that runs, which it can only have followed at that one's address.
 		case said.Address == o.listedAddress(id) && said.Generation != o.met[id].Generation && o.fromFormerMachine(mail, now):
 		case o.generations.latest[id].Supersedes(said.Generation):
-			// It would rejoin above the other, and only a neighbour knows that one to be silent.
-			if slices.Contains(o.node.Neighbours(), id) && now-o.cfg.StartedAt >= Lately {
+			// It would rejoin above the other, so that one must be known to be silent.
+			if o.wouldHear(id, now) && now-o.cfg.StartedAt >= Lately {
 				return said.Address
 			}
 		default:
@@ -216,6 +216,14 @@ func (o *Office) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) 
 		}
 	}
 	return ""
+}
+
+// wouldHear reports whether this node would have mail from another, if that ran. One without a replica only checks in.
+func (o *Office) wouldHear(id wire.NodeID, now time.Duration) bool {
+	if slices.Contains(o.node.Neighbours(), id) {
+		return true
+	}
+	return o.node.ControlLeader(now) == o.cfg.ID && len(o.node.Map().Neighbourhood(id)) == 0
 }
 
 // suggestJoining is all that a founder on an empty disk can do about a stranger's hail, which may be another cluster's.
