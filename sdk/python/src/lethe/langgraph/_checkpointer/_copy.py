@@ -43,11 +43,12 @@ def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[No
     # The copy ends before the first head that it has missed, since later writes may rest on a subgraph's.
     missed = [head for name, head in (yield from source.gather(all_heads)).items() if name not in listed]
     end = min(map(_first_revision, missed), default=math.inf)
-    whole = [each for each in (found | listed).values() if not emptied(each) and _first_revision(each) < end]
+    # A program's own memories below the thread are left out, since a copy would outlive their sources.
+    own = [each for each in (found | listed).values() if source.is_head(each) or source.is_content(each)]
+    whole = [each for each in own if not emptied(each) and _first_revision(each) < end]
     heads = sorted((each for each in whole if name_of(each) in listed), key=lambda head: head.key)
     below = named(source, found, heads)  # the values of a missed head come before it
-    whole = [each for each in whole if name_of(each) in below or not source.is_content(each)]
-    rest = [each for each in whole if not (source.is_head(each) or source.is_mark(each))]
+    rest = [each for each in whole if name_of(each) in below]
     checks = [Check(source.at("marks"), TIDIED, if_revision=tidied), Check(target.at("marks"), TIDIED, if_revision=0)]
     if not heads:
         if (yield from source.marks())[TIDIED] != tidied:
