@@ -14,10 +14,9 @@ else:
         """The store works with older versions of LangGraph than the saver does."""
         if name != "LetheSaver":
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        try:
-            from ._checkpointer import LetheSaver
-        except ImportError as error:
-            raise ImportError("LetheSaver needs langgraph-checkpoint 4.4.2 or later; upgrade that") from error
+        _bounds.check_for_saver()
+        from ._checkpointer import LetheSaver
+
         return LetheSaver
 
 

@@ -33,6 +33,7 @@ import { load, nextVersion } from "./loading.js";
 import { IdTemplate, type Place } from "./placement.js";
 import { type PlainMessage, plainMessages } from "./plain.js";
 import { save } from "./saving.js";
+import { checkIsWrapped, checkVersion } from "./support.js";
 import { gone, nameIn, PAGE, Thread } from "./thread.js";
 import * as writes from "./writes.js";
 
@@ -77,6 +78,7 @@ export class LetheSaver extends BaseCheckpointSaver {
   /** Opens no connection yet. */
   constructor(options: SaverOptions) {
     super(options.serde);
+    checkVersion();
     const { client, owner, ownerFrom, ttl } = options;
     refuseOthers("LetheSaver", options, ["client", "owner", "ownerFrom", "ttl", "serde", "scanOwners"]);
     refuseOthers("ttl", ttl, TTL_OPTIONS);
@@ -128,6 +130,7 @@ export class LetheSaver extends BaseCheckpointSaver {
 
   async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
     if (config.configurable?.thread_id == null) return undefined;
+    checkIsWrapped(config);
     const call = currentCall();
     const begins = call?.begins();
     const { thread, ns, id, given } = await this.#place(config, call?.root?.owner);
