@@ -21,6 +21,6 @@ These are the medians of three alternating runs, in ms, with `lethe dev` on four
 | That put after the erase of an unread item | 2.6 to 3.2 | 6.5 to 6.8 | 2.6 to 2.8 | 5.6 to 6.8 |
 
 Of two memory managers that overlap, the second fails if the first has deleted something that it read.
-A search does not show sources, so a derived item that has expired counts as erased once anybody else has erased anything of that owner.
+A search does not show sources, so a derived hit that has expired counts as erased once anybody else has erased anything of that owner.
 
 **Tests:** `test_forget_that.py` and `forget-that.test.js`. Five older tests had a put pass after such an erase. They now erase something unread, or put before the erase.

@@ -26,9 +26,11 @@ async function newUser() {
   return owner;
 }
 
-async function untilGone(owner) {
-  while ((await other.get(item(owner, "k"))).memory) await sleep(1);
+async function untilGone(owner, key = "k") {
+  while ((await other.get(item(owner, key))).memory) await sleep(1);
 }
+
+const expire = (owner, key) => other.touch({ ...item(owner, key), ttlSeconds: 0.05 }).then(() => untilGone(owner, key));
 
 const STEPS = {
   erase: (owner) => other.eraseKey(item(owner, "k")),
@@ -36,11 +38,16 @@ const STEPS = {
   unread: (owner) => other.eraseKey(item(owner, "unread")),
   own: (owner) => Promise.all(["k", "fact"].map((key) => store.delete([owner], key))),
   rewrite: (owner) => other.put({ ...item(owner, "k"), ...content }),
-  expire: (owner) => other.touch({ ...item(owner, "k"), ttlSeconds: 0.05 }).then(() => untilGone(owner)),
+  expire: (owner) => expire(owner, "k"),
+  lapse: (owner) => expire(owner, "fact"),
+  detach: (owner) => other.put({ ...item(owner, "fact"), ...content }),
+  change: (owner) => other.put({ ...item(owner, "fact"), ...content, keepSources: true }),
   put: (owner) => store.put([owner], "note", {}),
 };
 const REFUSED = ["erase", "source", "erase rewrite", "erase own", "own erase", "unread put erase"];
+REFUSED.push("detach source", "change detach source change", "lapse source", "source own", "own source");
 const SAVED = ["unread", "own", "unread own unread", "rewrite unread", "expire unread", "unread put unread"];
+SAVED.push("change unread");
 
 for (const order of [...REFUSED, ...SAVED]) {
   test(`a run saves no summary of an item that another has erased: ${order}`, async () => {
@@ -58,6 +65,20 @@ for (const order of [...REFUSED, ...SAVED]) {
     assert.deepEqual(texts((await graph.getState(on(`${owner}/trip`))).values), ["hi", "Done."]);
   });
 }
+
+for (const gone of ["detach", "lapse", "own"])
+  for (const erased of ["source", "unread"])
+    test(`a get shows which sources count: ${gone} ${erased}`, async () => {
+      const owner = await newUser();
+      async function node() {
+        await store.get([owner], "fact");
+        for (const step of [gone, erased]) await STEPS[step](owner);
+        const put = store.put([owner], "summary", content.value);
+        await (erased === "source" ? assert.rejects(put, StaleEpochError) : put);
+      }
+      await RunnableLambda.from(node).invoke(0);
+      assert.equal(!!(await store.get([owner], "summary")), erased === "unread");
+    });
 
 test("nor does a worker that has its guard", async () => {
   const owner = await newUser();

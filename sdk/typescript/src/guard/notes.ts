@@ -49,6 +49,8 @@ export class Notes {
   readonly witnesses = new Map<string, t.Seen>();
   /** An epoch up to which no other has erased a read's item. */
   readonly cleared = new WeakMap<t.Seen, number>();
+  /** Those of the hits that it has deleted, by revision. */
+  readonly sources = new Map<number, t.Seen["ancestors"]>();
   /** The epoch of the earliest guard that it has resumed. */
   handedAt = Infinity;
 

@@ -86,7 +86,7 @@ export class Sender {
 }
 
 /** Gives a handler for one kind of error. */
-const on =
+export const on =
   <T>(kind: new (...args: never[]) => Error, handle: () => T) =>
   (error: unknown): T => {
     if (error instanceof kind) return handle();

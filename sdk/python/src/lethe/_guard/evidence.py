@@ -29,28 +29,37 @@ def is_rewrite(now: Memory | None, revision: int) -> bool:
     return now is not None and (now.first_revision or now.revision) <= revision
 
 
-def live_revisions(session: Session, owner: str, namespace: Namespace, oldest: int) -> Plan[Live]:
+def live_revisions(
+    session: Session, owner: str, namespace: Namespace, oldest: int, valid_for: float | None = MAX_VALIDITY
+) -> Plan[Live]:
     def decode(reply: bytes, validity: Validity) -> Live:
         body = parse(reply)
         revisions = {revision for first, last in body["runs"] for revision in range(first, last + 1)}
         return Live(revisions, (body["owner_id"], body["era"]), validity)
 
     body = {"owner": owner, "namespace": namespace, "from": oldest}
-    return session._call("/v1/revisions/list", body, decode, Options(reads=True, scans=True, valid_for=MAX_VALIDITY))
+    return session._call("/v1/revisions/list", body, decode, Options(reads=True, scans=True, valid_for=valid_for))
+
+
+def changed(
+    session: Session, owner: str, reads: Collection[Read], valid_for: float | None = None
+) -> Plan[dict[Read, bool]]:
+    """Gives the reads whose revisions no longer live, each with whether its record was only rewritten."""
+    if not reads:
+        return {}
+    scope, oldest = around({read.name[0] for read in reads}), min(read.revision for read in reads)
+    live = yield from live_revisions(session, owner, scope, oldest, valid_for)
+    rewritten = {}
+    for read in reads:
+        if read.revision not in live.revisions:
+            now = yield from _calls.get(session, owner, *read.name)
+            rewritten[read] = is_rewrite(now.memory, read.revision)
+    return rewritten
 
 
 def not_lived_on(session: Session, owner: str, reads: Collection[Read]) -> Plan[list[Read]]:
     """Gives those whose records have expired or been erased since, even if their names have new ones."""
-    if not reads:
-        return []
-    scope, oldest = around({read.name[0] for read in reads}), min(read.revision for read in reads)
-    live = yield from live_revisions(session, owner, scope, oldest)
-    gone = []
-    for read in reads:
-        if read.revision not in live.revisions:
-            now = yield from _calls.get(session, owner, *read.name)
-            gone += [] if is_rewrite(now.memory, read.revision) else [read]
-    return gone
+    return [read for read, lives_on in (yield from changed(session, owner, reads)).items() if not lives_on]
 
 
 def last_erase(

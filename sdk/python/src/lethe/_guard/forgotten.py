@@ -10,18 +10,26 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from .. import _calls
-from .._clock import elapsed
-from .._errors import ConflictError, ForbiddenError, StaleEpochError
-from .._operations import EraseKey, Operation, Put
+from .._clock import MAX_VALIDITY, elapsed
+from .._errors import ConflictError, ForbiddenError, LetheError, RevisionMismatchError, StaleEpochError
+from .._operations import EraseKey, Get, Operation, Put
 from .._session import Plan, Session
-from .evidence import last_erase, not_lived_on
-from .notes import Guard, Notes, Read, Run
+from .evidence import changed, last_erase
+from .notes import Guard, Name, Notes, Read, Run, name_of
 from .sender import Sender
 
 _PATIENCE = 10.0  # seconds
 _PAUSE = 0.005  # seconds
-_OF_THE_EPOCH = "the owner is at epoch"  # in that refusal. Any other is the guard's, and final.
+_QUICK_ROUNDS = 2  # later ones ask for a long validity, for which erasers wait, so that the put gets its turn
+_NO_REVISION = 2**53 - 1
 _EVER = 10 * 365 * 86400.0  # seconds; a guard that was handed over may have any age
+
+
+class _Round(NamedTuple):
+    epoch: int  # that the put has named
+    refusal: str
+    number: int
+    deadline: float  # of all rounds
 
 
 class MemorySender(Sender):
@@ -33,44 +41,61 @@ class MemorySender(Sender):
         self._deletes = any(isinstance(op, EraseKey) for op in ops)
         if not (self._guard and self._deletes):
             return (yield from super().send(ops))
+        yield from self._note_sources(self._guard, ops)
         self._guard.run.deleting.add(self)
         try:
             return (yield from super().send(ops))
         finally:
             self._guard.run.deleting.discard(self)
 
+    def _note_sources(self, guard: Guard, ops: list[Operation]) -> Plan[None]:
+        """A search shows none, and after the delete nothing will. If this fails, they stay in doubt."""
+        if not (notes := guard.owners.get(self._owner)):
+            return
+        deleted = {name_of(op) for op in ops if isinstance(op, EraseKey)}
+        with notes.lock:
+            hits = {read.name for read in notes.reads.values() if read.derived and not read.ancestors}
+        if gets := [Get(*name) for name in hits & deleted]:
+            with contextlib.suppress(LetheError):
+                replies = yield from _calls.batch(self._session, self._owner, gets)
+                notes.sources.update({each.memory.revision: each.memory.ancestors for each in replies if each.memory})
+
     def _attempt(
         self, guard: Guard, notes: Notes, ops: list[Operation], puts: list[Put], *, again: bool
     ) -> Plan[list[Any]]:
-        deadline = elapsed() + _PATIENCE
+        deadline, rounds = elapsed() + _PATIENCE, 0
         while elapsed() < deadline:
             if not (unerased := _unerased_until(notes)):
                 return (yield from super()._attempt(guard, notes, ops, puts, again=again))
-            epoch = min(unerased.values())
+            epoch, rounds = min(unerased.values()), rounds + 1
             held = [replace(op, if_epoch=epoch) if isinstance(op, Put) else op for op in ops]
             try:
                 return (yield from super()._attempt(guard, notes, held, puts, again=again))
             except StaleEpochError as refusal:
-                is_of_the_epoch = _OF_THE_EPOCH in str(refusal)
-                if not (is_of_the_epoch and (yield from self._catch_up_by_any_key(guard.run, notes, deadline))):
+                failed = _Round(epoch, str(refusal), rounds, deadline)
+                if not (yield from self._catch_up_by_any_key(guard.run, notes, failed)):
                     raise
         raise ConflictError("others kept erasing the owner's memories, and this put changed nothing; try again")
 
-    def _catch_up_by_any_key(self, run: Run, notes: Notes, deadline: float) -> Plan[bool]:
+    def _catch_up_by_any_key(self, run: Run, notes: Notes, failed: _Round) -> Plan[bool]:
         """This key may be unable to read. Then the run has read the owner with another, or was handed a guard."""
         guards = run.guards.copy().items()
         others = [(each, name) for each, guard in guards for name, of in guard.owners.copy().items() if of is notes]
         for session, owner in dict.fromkeys([(self._session, self._owner), *others]):
-            plan = self._catch_up(session, owner, run, notes, deadline)
+            plan = self._catch_up(session, owner, run, notes, failed)
             with contextlib.suppress(ForbiddenError):
-                yield from plan if session is self._session else _through(session, plan)
-                return True
+                return (yield from plan if session is self._session else _through(session, plan))
         return False
 
-    def _catch_up(self, session: Session, owner: str, run: Run, notes: Notes, deadline: float) -> Plan[None]:
+    def _catch_up(self, session: Session, owner: str, run: Run, notes: Notes, failed: _Round) -> Plan[bool]:
+        """Tells whether to try again. If the owner is still at the put's epoch, the refusal was the guard's."""
         now = yield from _calls.get(session, owner, (), "-")
-        yield from self._await_own_deletes(run, deadline)
-        yield from _Reader(session, owner, now.epoch).clear(notes)
+        if now.epoch <= failed.epoch:
+            return False
+        yield from self._await_own_deletes(run, failed.deadline)
+        valid_for = MAX_VALIDITY if failed.number > _QUICK_ROUNDS else None
+        yield from _Reader(session, owner, now.epoch, failed.refusal).clear(notes, valid_for)
+        return True
 
     def _await_own_deletes(self, run: Run, deadline: float) -> Plan[None]:
         """Until its reply comes, the delete of a parallel task looks like another's."""
@@ -85,40 +110,54 @@ class _Reader(NamedTuple):
     session: Session
     owner: str
     epoch: int  # that it has just seen
+    refusal: str  # which may name a wider cause
 
-    def clear(self, notes: Notes) -> Plan[None]:
-        """Notes that no other has erased the items that were read up to its epoch, or raises."""
+    def clear(self, notes: Notes, valid_for: float | None) -> Plan[None]:
+        """Notes that no other has erased the items that were read, or their sources, up to its epoch. Or it raises."""
         doubtful = [read for read, until in _unerased_until(notes).items() if until < self.epoch]
         with notes.lock:
-            deletes = notes.deletes.copy()
-        own = {each for _, each, _ in deletes}
-        for read in (yield from not_lived_on(self.session, self.owner, doubtful)):
-            if (yield from self._erased_by_another(read, own)):
-                raise _stale("an item has gone since the run read it, as another has erased it")
-            is_deleted_here = any(name == read.name and each > read.epoch for name, each, _ in deletes)
-            if read.derived and not is_deleted_here:
-                raise _stale("an item has gone since the run read it, and may have gone with a source")
+            own = {each for _, each, _ in notes.deletes}
+        for read, lives_on in (yield from changed(self.session, self.owner, doubtful, valid_for)).items():
+            if not lives_on and (yield from self._erased_by_another(read.name, read.epoch, own)):
+                raise self._stale("an item has gone since the run read it, as another has erased it")
+            sources = read.ancestors or notes.sources.get(read.revision, ())
+            for source in sources:
+                if (yield from self._erased_by_another(source, read.epoch, own)):
+                    raise self._stale("a source that an item had when the run read it was erased")
+            if read.derived and not sources:
+                if not lives_on:
+                    raise self._stale("an item has gone since the run read it, and may have gone with a source")
+                yield from self._check_sources_kept(notes, read)
         with notes.lock:
             notes.cleared |= dict.fromkeys(doubtful, self.epoch)
 
-    def _erased_by_another(self, read: Read, own: set[int]) -> Plan[bool]:
+    def _stale(self, cause: str) -> StaleEpochError:
+        return StaleEpochError(f"{cause}; redo the work in a new run (the cluster said: {self.refusal})")
+
+    def _erased_by_another(self, name: Name, since: int, own: set[int]) -> Plan[bool]:
         """The run's own delete excuses only itself."""
-        last = yield from last_erase(self.session, self.owner, read.name, _EVER)
-        while last and last.epoch > read.epoch:
+        last = yield from last_erase(self.session, self.owner, name, _EVER)
+        while last and last.epoch > since:
             if last.epoch not in own:
                 return True
-            last = yield from last_erase(self.session, self.owner, read.name, _EVER, last.epoch)
+            last = yield from last_erase(self.session, self.owner, name, _EVER, last.epoch)
         return False
 
+    def _check_sources_kept(self, notes: Notes, read: Read) -> Plan[None]:
+        """Only the shard knows whether a rewrite has dropped one. Its guard tells a put, also one that cannot apply."""
+        never = Put(*read.name, {}, ttl=1, index=False, if_revision=_NO_REVISION)
+        with contextlib.suppress(RevisionMismatchError):
+            yield from _calls.batch(self.session, self.owner, [never], guard=notes.guard_of(read))
 
-def _through(client: Any, plan: Plan[None]) -> Plan[None]:
+
+def _through(client: Any, plan: Plan[bool]) -> Plan[bool]:
     """A plan's requests bear the key of the client that runs it. A thread keeps that one from blocking a loop."""
     pool = ThreadPoolExecutor(1)
     outcome = pool.submit(client._run, plan)
     pool.shutdown(wait=False)
     while not outcome.done():
         yield _PAUSE
-    outcome.result()
+    return bool(outcome.result())
 
 
 def _unerased_until(notes: Notes) -> dict[Read, int]:
@@ -130,7 +169,3 @@ def _unerased_until(notes: Notes) -> dict[Read, int]:
         reads = [read for read in notes.reads.values() if not read.is_of_thread()]
         epochs = [notes.cleared.get(read, read.epoch) for read in reads]
     return {read: past_own.get(epoch, epoch) for read, epoch in zip(reads, epochs, strict=True)}
-
-
-def _stale(cause: str) -> StaleEpochError:
-    return StaleEpochError(f"{cause}; redo the work in a new run")

@@ -72,6 +72,7 @@ class Notes:
     threads: dict[Visit, Read] = field(default_factory=dict)  # the first read of each
     witnesses: dict[Labels, Read] = field(default_factory=dict)  # a record of each thread, which expires with it
     cleared: dict[Read, int] = field(default_factory=dict)  # an epoch up to which no other has erased a read's item
+    sources: dict[int, tuple[Name, ...]] = field(default_factory=dict)  # of the hits that it has deleted, by revision
     handed_at: int | None = None  # the epoch of the earliest guard that it has resumed
     deletes: set[Delete] = field(default_factory=set)  # all of the run's, or the shard would take one for another's
     lock: threading.Lock = field(default_factory=threading.Lock)
@@ -114,6 +115,9 @@ class Notes:
             reads = list(dict.fromkeys([*_firsts(reads), *[read for read in reads if read.name in names]]))
             deletes = [delete for delete in deletes if delete[0] in names]
         return self._as_json(reads, deletes, names) | {"partial": partial}
+
+    def guard_of(self, read: Read) -> Json:
+        return self._as_json([read], [], {read.name})
 
     def whole_guard(self, within: Collection[Visit]) -> Json:
         """Serves for any later put, and for a graph on a thread that the run has started over."""
