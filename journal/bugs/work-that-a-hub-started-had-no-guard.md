@@ -12,4 +12,4 @@ A graph that such work calls stays a new run. Under eventlet each request would 
 
 **Cost.** Such a put is refused while any run from before its owner's erase is under way in the process.
 
-**Tests:** `test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back`, `test_work_that_gevents_hub_starts_cannot_save_the_input_of_a_cleared_run` and `test_a_run_begins_before_its_config_factories`. eventlet was not run.
+**Tests:** `test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back`, `test_work_that_gevents_hub_starts_cannot_save_the_input_of_a_cleared_run` and `test_a_run_begins_before_its_config_factories`. For eventlet, see [its own entry](eventlet-was-held-to-strangers-runs.md).

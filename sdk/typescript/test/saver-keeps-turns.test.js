@@ -8,7 +8,7 @@ import { after, test } from "node:test";
 import { Annotation, MemorySaver, MessagesAnnotation } from "@langchain/langgraph";
 import { LetheSaver } from "@lanternway/lethe/langgraph";
 import { Codec } from "../dist/langgraph/checkpointer/codec.js";
-import { chat, collect, on, say, texts } from "./chat.js";
+import { chat, collect, on, say, STATES, texts } from "./chat.js";
 
 const { endpoint } = await dev(after);
 const saver = new LetheSaver({ client: endpoint, owner: "{owner}/*", ttl: { defaultTtl: 5 } });
@@ -39,6 +39,18 @@ for (const [kind, tidying] of Object.entries(TIDYINGS)) {
     assert.deepEqual(texts(await turn("three")), turns("one", "two", "three"));
   });
 }
+
+test("a turn of a graph without the DeltaChannel hides no gap", async () => {
+  const [graph, id] = [chat([reply], STATES.delta).compile({ checkpointer: saver }), newId()];
+  const titler = chat([() => ({})], Annotation.Root({ title: Annotation() })).compile({ checkpointer: saver });
+  for (const text of ["one", "two"]) await graph.invoke(say(text), on(id));
+  const key = (await graph.getState(on(id))).config.configurable.checkpoint_id;
+  await titler.invoke({ title: "A trip" }, on(id));
+  assert.deepEqual(texts((await graph.getState(on(id))).values), turns("one", "two"));
+  const namespace = ["checkpoints", "{owner}/trip", "heads", ""];
+  await saver.client.eraseKey({ owner: id.split("/")[0], namespace, key, part: true });
+  await assert.rejects(graph.getState(on(id)), /only a part of its thread/);
+});
 
 /** Gives a thread with one turn, whose versions are numbers. */
 async function copiedThread() {

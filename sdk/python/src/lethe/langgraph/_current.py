@@ -12,6 +12,7 @@ import contextlib
 import copy
 import functools
 import inspect
+import sys
 import threading
 import uuid
 from collections.abc import Callable, Iterable, Iterator
@@ -34,11 +35,13 @@ from langchain_core.runnables import Runnable, RunnableConfig, RunnablePassthrou
 from langchain_core.runnables.base import RunnableBindingBase
 from langchain_core.runnables.history import RunnableWithMessageHistory
 from langchain_core.tracers import event_stream
+from langgraph.store.base import BaseStore
+from langgraph.store.base.batch import AsyncBatchedBaseStore
 
 from .._client import Lethe
 from .._guard.notes import Guard, Run, Start
 from .._guard.visits import OwnDeletes, Visit
-from . import _errands
+from . import _errands, _greenlets
 from ._handover import take_over
 from ._merges import deleting_last
 from ._runs import (
@@ -304,6 +307,30 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _passing_the_queue(queued: Callable[..., Any]) -> Callable[..., Any]:
+    """The batching wrapper's task would send the operations of all runs as one batch, outside them.
+
+    The stores in LangGraph's own packages have no LetheStore behind them, and keep their queue.
+    """
+    direct = getattr(BaseStore, queued.__name__)
+
+    @functools.wraps(queued)
+    async def wrapper(store: Any, *args: Any, **kwargs: Any) -> Any:
+        is_langgraphs = type(store).abatch.__module__.startswith("langgraph.store.")
+        passes = not is_langgraphs and (enclosing_run() or current_errand())
+        return await (direct if passes else queued)(store, *args, **kwargs)
+
+    return wrapper
+
+
+def follow_eventlet() -> None:
+    """Does not import it, which has side effects. A program that uses it does so first, to patch its modules."""
+    if (module := sys.modules.get("eventlet.greenthread")) and hasattr(module, "_spawn_n"):
+        wrap(module, _errands.making_a_bare_greenlet, "_spawn_n")
+        wrap(module.GreenThread, _errands.making_a_green_thread, "__init__")
+        _greenlets.announced.add(module.GreenThread)
+
+
 with contextlib.suppress(ImportError):
     import langgraph.callbacks  # noqa: F401  # so that its managers are wrapped too
 
@@ -325,6 +352,8 @@ wrap(RunnableBindingBase, _merging_in_a_run, "_merge_configs")
 wrap(RunnableWithMessageHistory, _merging_in_a_run, "_merge_configs")
 wrap(RunnableWithMessageHistory, _as_one_run, "batch", "abatch")  # which are those of a sequence
 wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
+wrap(AsyncBatchedBaseStore, _passing_the_queue, "aget", "asearch", "aput", "adelete", "alist_namespaces")
+follow_eventlet()
 
 with contextlib.suppress(ImportError):
     from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]
@@ -338,3 +367,4 @@ with contextlib.suppress(ImportError):
     from gevent import Greenlet  # type: ignore[import-untyped]
 
     Greenlet.add_spawn_callback(_errands.spawning)
+    _greenlets.announced.add(Greenlet)

@@ -1,6 +1,6 @@
 """Carries a run into the threads that it starts, the jobs that it gives to a pool of threads, and futures' callbacks.
 
-A job or a callback belongs to its run for good. A thread, or a greenlet of gevent, may be a worker that happened to
+A job or a callback belongs to its run for good. A thread, or a scheduler's greenlet, may be a worker that happened to
 start during a run, and goes on to serve others. So once the run has ended, it leaves after a while. So does what a
 callback hands on, since that of a scheduler starts the next caller's job.
 """
@@ -96,8 +96,27 @@ def starting(start: Method) -> Method:
 
 
 def spawning(greenlet: Any) -> None:
-    """gevent calls it in the spawner, for each greenlet that is started."""
+    """It is called in the spawner, for each greenlet that a scheduler is to start."""
     if not _submitting.get() and (handed := _handed_on(elapsed() + _THREAD_SECONDS)):
         context = greenlet.gr_context.copy() if greenlet.gr_context else Context()
         context.run(errand.set, handed)
         greenlet.gr_context = context
+
+
+def making_a_green_thread(init: Method) -> Method:
+    @functools.wraps(init)
+    def wrapper(greenlet: object, *args: Any, **kwargs: Any) -> None:
+        init(greenlet, *args, **kwargs)
+        spawning(greenlet)
+
+    return wrapper
+
+
+def making_a_bare_greenlet(spawn_n: Method) -> Method:
+    @functools.wraps(spawn_n)
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        timer, greenlet = spawn_n(*args, **kwargs)
+        spawning(greenlet)
+        return timer, greenlet
+
+    return wrapper

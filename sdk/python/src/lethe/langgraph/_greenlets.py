@@ -7,6 +7,9 @@ from typing import Any
 
 _SCHEDULERS = "gevent.", "eventlet."
 
+announced: set[type] = set()
+"""The classes of greenlets that get their run from a hook, as they are spawned."""
+
 
 def waiting_contexts() -> Iterator[Context]:
     """Those of the greenlets that may be waiting for this one, the nearest first."""
@@ -21,15 +24,14 @@ def waiting_contexts() -> Iterator[Context]:
 def is_stray() -> bool:
     """Tells whether a scheduler has started this work without a word of who asked for it.
 
-    That is a greenlet of eventlet, and a callback of gevent's link or a job in its pools of threads.
+    That is a callback of gevent's link, a job in its pools of threads, and a greenlet of an eventlet imported late.
     """
     if not (module := sys.modules.get("greenlet")):
         return False
     first = module.getcurrent()
     while (waiter := _waiter_of(first)) is not None:
         first = waiter
-    is_announced = isinstance(first, getattr(sys.modules.get("gevent"), "Greenlet", ()))  # by its spawn callback
-    return _is_scheduled(first) and not is_announced
+    return _is_scheduled(first) and not isinstance(first, tuple(announced))
 
 
 def _is_scheduled(child: Any) -> bool:

@@ -3,13 +3,13 @@
 import functools
 import inspect
 from collections.abc import Callable
-from types import MethodType
+from types import FunctionType, MethodType
 from typing import Any
 
 Method = Callable[..., Any]
 
 
-def wrap(kind: type, wrapper: Callable[[Method], Method], *names: str) -> None:
+def wrap(kind: object, wrapper: Callable[[Method], Method], *names: str) -> None:
     for name in names:
         method = getattr(kind, name)
         wrapped = wrapper(method)
@@ -22,12 +22,21 @@ def _generates(method: Method) -> bool:
 
 
 class _EagerGenerator:
-    """Runs code at its call, and still passes for a generator function. LangChain asks, when it is given a method."""
+    """Runs code at its call, and still passes for a generator function. LangChain, pydantic and mocks ask."""
 
     def __init__(self, method: Method, wrapped: Method) -> None:
         functools.update_wrapper(self, method)
-        self.__code__, self.__defaults__ = method.__code__, method.__defaults__
-        self.__kwdefaults__, self._wrapped = method.__kwdefaults__, wrapped
+        self._method, self._wrapped = method, wrapped
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return FunctionType
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._method, name)
+
+    def __reduce__(self) -> str:
+        return self._method.__qualname__
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
         return self._wrapped(*args, **kwargs)

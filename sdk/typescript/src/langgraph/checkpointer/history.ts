@@ -126,7 +126,7 @@ async function replayed(thread: Thread, head: StoredHead, channels: string[]) {
     }
     const record = known.get(id) as StoredHead | undefined;
     if (!record || emptied(record)) {
-      if (await needsParent(thread, child, names)) throw new GoneError();
+      if (await needsParent(thread, child, names, [...known.values()])) throw new GoneError();
       break;
     }
     ancestors.push({ record, child, names });
@@ -137,10 +137,15 @@ async function replayed(thread: Thread, head: StoredHead, channels: string[]) {
 
 /**
  * LangGraph also asks for the history of a channel whose reducer has given undefined. That was empty at this head, so
- * only a DeltaChannel needs the parent. One without a version has yet to be written.
+ * only a DeltaChannel needs the parent. One without a version has yet to be written. The graph that saved the head may
+ * lack a DeltaChannel, so the nearest head before the gap counts too.
  */
-async function needsParent(thread: Thread, head: StoredHead, channels: string[]): Promise<boolean> {
+async function needsParent(thread: Thread, head: StoredHead, channels: string[], known: Stored[]): Promise<boolean> {
   const { checkpoint, metadata } = await openHead(thread, head);
-  const isUnfilled = (name: string) => Object.hasOwn(checkpoint.channel_versions, name) && !fills(head, name);
-  return deltasOf(metadata).some((name) => channels.includes(name) && isUnfilled(name));
+  const unfilled = channels.filter((name) => Object.hasOwn(checkpoint.channel_versions, name) && !fills(head, name));
+  const hasDelta = (deltas: string[]) => deltas.some((name) => unfilled.includes(name));
+  if (unfilled.length === 0) return false;
+  if (hasDelta(deltasOf(metadata))) return true;
+  const earlier = known.find((each) => each.key < head.key && !emptied(each)); // they come from the latest down
+  return !!earlier && hasDelta(deltasOf((await openHead(thread, earlier as StoredHead)).metadata));
 }

@@ -177,7 +177,7 @@ def replayed(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[list
             page: Page = yield from thread.read(between(head.namespace, None, id, limit))
             known, limit = known | {each.key: each for each in page}, PAGE
         if id not in known or emptied(known[id]):
-            if (yield from unfilled(thread, head, names)):
+            if (yield from _needs_parent(thread, head, names, known.values())):
                 raise GoneError
             break
         ancestors.append((head := known[id], names))
@@ -186,13 +186,23 @@ def replayed(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[list
 
 
 def unfilled(thread: Thread, head: Memory, channels: Collection[str]) -> Plan[set[str]]:
-    """Gives those of the channels that it needs its parent for: the written DeltaChannels of the graph that saved it.
+    """Gives those of the DeltaChannels that it needs its parent for. One without a version has yet to be written."""
+    checkpoint, _, _ = yield from _checkpoints.open_head(thread, head)
+    return (checkpoint["channel_versions"].keys() & channels) - _filled(head)
 
-    Any other channel that has no value was empty there.
+
+def _needs_parent(thread: Thread, head: Memory, channels: Collection[str], known: Collection[Memory]) -> Plan[bool]:
+    """A channel of another kind that has no value was empty at this head.
+
+    The graph that saved the head may lack a DeltaChannel, so the nearest head before the gap counts too.
     """
-    checkpoint, metadata, _ = yield from _checkpoints.open_head(thread, head)
-    written = checkpoint["channel_versions"].keys() & _checkpoints.deltas_of(metadata)
-    return written.intersection(channels) - _filled(head)
+    names = yield from unfilled(thread, head, channels)
+    earlier = sorted((each for each in known if each.key < head.key and not emptied(each)), key=lambda each: each.key)
+    for each in [head, *earlier[-1:]] if names else ():
+        _, metadata, _ = yield from _checkpoints.open_head(thread, each)
+        if names.intersection(_checkpoints.deltas_of(metadata)):
+            return True
+    return False
 
 
 def _filled(head: Memory) -> set[str]:
