@@ -27,6 +27,8 @@ type Listener interface {
 	Condition(id wire.NodeID) Condition
 	// Misses reports whether a node has said that another does not answer it. Nothing is known unless it is up.
 	Misses(id, other wire.NodeID) (misses, known bool)
+	// Troubles returns those that a node has last reported.
+	Troubles(id wire.NodeID) wire.Troubles
 }
 
 // A part is what a node that is not well does for its shards.
@@ -55,10 +57,10 @@ func (m *Machine) DueSidelines(heard Listener) (due, recalled []wire.NodeID) {
 		}
 	}
 	for i := 0; i < len(m.cluster.Shards) && len(parts) > 0; i++ {
-		replicas := m.cluster.Shards[i].Replicas
-		for _, id := range replicas {
+		shard := &m.cluster.Shards[i]
+		for _, id := range shard.Replicas {
 			if p := parts[id]; p != nil {
-				p.addShard(id, replicas, heard)
+				p.addShard(id, shard, heard)
 			}
 		}
 	}
@@ -77,9 +79,9 @@ func (m *Machine) DueSidelines(heard Listener) (due, recalled []wire.NodeID) {
 	return due, recalled
 }
 
-func (p *part) addShard(id wire.NodeID, replicas []wire.NodeID, heard Listener) {
+func (p *part) addShard(id wire.NodeID, shard *wire.Shard, heard Listener) {
 	first := len(p.fellows)
-	for _, other := range replicas {
+	for _, other := range shard.Replicas {
 		if other != id {
 			p.fellows = append(p.fellows, other)
 		}
@@ -89,8 +91,12 @@ func (p *part) addShard(id wire.NodeID, replicas []wire.NodeID, heard Listener) 
 		misses, known := heard.Misses(fellow, id)
 		missed, answers = missed || known && misses, answers || known && !misses
 	}
+	lags := func(fellow wire.NodeID) bool {
+		troubles := heard.Troubles(fellow)
+		return slices.Contains(troubles.Awaits, id) || slices.Contains(troubles.Behind, shard.ID)
+	}
 	p.out = p.out || p.condition == Stalled || missed && !answers
-	p.needed = p.needed || answers && !serveTogether(fellows, heard)
+	p.needed = p.needed || answers && (slices.ContainsFunc(fellows, lags) || !serveTogether(fellows, heard))
 }
 
 // serveTogether reports whether some nodes are all well, and answer each other.

@@ -23,6 +23,8 @@ func (s silence) Misses(id, other wire.NodeID) (misses, known bool) {
 	return slices.Contains(s, other), !slices.Contains(s, id)
 }
 
+func (s silence) Troubles(wire.NodeID) wire.Troubles { return wire.Troubles{} }
+
 func (c *cluster) dueSidelines(heard control.Listener) []wire.NodeID {
 	due, _ := c.DueSidelines(heard)
 	return due
@@ -69,6 +71,43 @@ func TestAShardHasOneSidelinedNodeAtMost(t *testing.T) {
 	c.apply(wire.Command{Lifts: first})
 	if due := c.dueSidelines(pair[1:]); !slices.Equal(due, pair[1:]) {
 		t.Errorf("with node %d back, nodes %v are due", pair[0], due)
+	}
+}
+
+// A lonelyLink is a node that reaches one other. A third is behind in some shards.
+type lonelyLink struct {
+	node, peer, third wire.NodeID
+	behind            []wire.GroupID
+}
+
+func (l lonelyLink) Condition(id wire.NodeID) control.Condition {
+	if id == l.node {
+		return control.Unreached
+	}
+	return control.Well
+}
+
+func (l lonelyLink) Misses(id, other wire.NodeID) (misses, known bool) {
+	return other == l.node && id != l.peer, true
+}
+
+func (l lonelyLink) Troubles(id wire.NodeID) wire.Troubles {
+	if id == l.third {
+		return wire.Troubles{Behind: l.behind}
+	}
+	return wire.Troubles{}
+}
+
+func TestANodeIsNeededWhereAFellowIsBehind(t *testing.T) {
+	c := foundInZones(t, memory.Sidelines, 6, 12)
+	shard := c.View().Map.Shards[0]
+	heard := lonelyLink{node: shard.Replicas[0], peer: shard.Replicas[1], third: shard.Replicas[2]}
+	if due := c.dueSidelines(heard); !slices.Equal(due, []wire.NodeID{heard.node}) {
+		t.Fatalf("node %d reaches one other, and nodes %v are due", heard.node, due)
+	}
+	heard.behind = []wire.GroupID{shard.ID}
+	if due := c.dueSidelines(heard); due != nil {
+		t.Errorf("shard %d commits only with node %d, and nodes %v are due", shard.ID, heard.node, due)
 	}
 }
 

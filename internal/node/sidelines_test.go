@@ -164,14 +164,14 @@ func zonedCluster(t *testing.T) *cluster {
 	return c
 }
 
-func reachesOnly(id, other wire.NodeID) func(from, to wire.NodeID) bool {
-	return func(from, to wire.NodeID) bool { return from == id && to != other || to == id && from != other }
+func fourthReachesOnly(peer wire.NodeID) func(from, to wire.NodeID) bool {
+	return func(from, to wire.NodeID) bool { return from == 4 && to != peer || to == 4 && from != peer }
 }
 
 func TestShardsServeAfterARebootBesideANodeThatIsHalfAlive(t *testing.T) {
 	for fault, inject := range map[string]func(c *cluster){
 		"closed port": func(c *cluster) { c.severed = func(_, to wire.NodeID) bool { return to == 4 } },
-		"one link":    func(c *cluster) { c.severed = reachesOnly(4, 5) },
+		"one link":    func(c *cluster) { c.severed = fourthReachesOnly(5) },
 		"hung disk":   func(c *cluster) { c.members[3].stalls = func() bool { return true } },
 	} {
 		t.Run(fault, func(t *testing.T) {
@@ -193,7 +193,7 @@ func TestShardsServeAfterARebootBesideANodeThatIsHalfAlive(t *testing.T) {
 
 func TestASidelinedNodeIsRecalledForAShardThatItCanServe(t *testing.T) {
 	c := zonedCluster(t)
-	c.severed = reachesOnly(4, 5)
+	c.severed = fourthReachesOnly(5)
 	c.until("node 4 is sidelined", func() bool { return c.members[0].node.Sidelines().Of(4) != 0 })
 	c.wait(time.Second)
 	c.members[5].kill()
@@ -204,12 +204,26 @@ func TestASidelinedNodeIsRecalledForAShardThatItCanServe(t *testing.T) {
 	}
 }
 
+func TestANodeIsNotSidelinedFromAShardWhoseThirdVoterCannotRejoin(t *testing.T) {
+	for _, rebootAfter := range []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second} {
+		c := zonedCluster(t)
+		c.severed = fourthReachesOnly(5)
+		c.wait(rebootAfter)
+		c.members[5].reboot()
+		c.wait(10 * time.Second)
+		shards := slices.DeleteFunc(c.members[4].groups(), func(g wire.GroupState) bool { return !g.Roster.Votes(4) || !g.Roster.Votes(6) })
+		if len(shards) == 0 || slices.ContainsFunc(shards, func(g wire.GroupState) bool { return g.Leader == 0 }) {
+			t.Errorf("node 6 rebooted %v after the cut; nodes 4 and 5 reach each other, and node 5 has %s", rebootAfter, wire.JSON(shards))
+		}
+	}
+}
+
 func TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches(t *testing.T) {
 	if openbug.Reproduces(t, "have no leader") {
 		return
 	}
 	c := zonedCluster(t)
-	c.severed = reachesOnly(4, 5)
+	c.severed = fourthReachesOnly(5)
 	c.wait(5 * time.Second)
 	c.members[5].crash()
 	c.wait(10 * time.Second)
@@ -222,7 +236,7 @@ func TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches(t *testing.T) {
 
 func TestANodeMayNotStopBesideASidelinedOne(t *testing.T) {
 	c := zonedCluster(t)
-	c.severed = reachesOnly(4, 0)
+	c.severed = fourthReachesOnly(0)
 	c.until("node 4 is sidelined", func() bool { return c.members[4].node.Sidelines().Of(4) != 0 })
 	c.severed = nil
 	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {

@@ -12,6 +12,8 @@ It is lifted once it is well, or has failed that test for 2 s.
 **Tried first.** To lift only when it is well stops a shard that serves today: one whose third node dies while the other two reach each other.
 To lift at once undoes the order at the very reboot that it is for, since a fellow that has just started misses nobody yet.
 
+**Cost.** If one follower's disk hangs and the other follower dies, their leader now refuses reads as well as writes.
+
 **Left open.** An order is about a node, and not about one shard. So if the node that reboots shares a shard with the one peer that is still reached,
 the order is lifted for that shard's sake, and the others wait as before. `TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches` is expected to fail.
 

@@ -79,6 +79,8 @@ func (l listener) Misses(id, other wire.NodeID) (misses, known bool) {
 	return slices.Contains(l.c.reports[id].Misses, other), l.c.up(id, l.now)
 }
 
+func (l listener) Troubles(id wire.NodeID) wire.Troubles { return l.c.reports[id].Troubles }
+
 // followSidelines takes a check-in's question, and lifts its node's order.
 func (c *Controller) followSidelines(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
 	view := c.state.View()
