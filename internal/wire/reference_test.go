@@ -17,6 +17,8 @@ func TestAReferenceHoldsNoOwnersNameInAnyScript(t *testing.T) {
 		{"ลบสมชายด่วน", "สมชาย", true},
 		{"टाटा को मिटाओ", "टाटा", true},
 		{"ana\u200e", "ana", true},
+		{"ticket\x1fana", "ana", true},
+		{"ticket\u200bana", "ana", true},
 		{"banana-7", "ana", false},
 		{"删除张三的数据", "张伟", false},
 		{"टाटास्टील", "टाटा", false},

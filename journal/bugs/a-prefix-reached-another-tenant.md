@@ -6,7 +6,7 @@
 
 **Cause.** Keys had no check. The command took all but letters and digits for a separator.
 
-**Fix.** `memory.IsSeparator` lists what is one: punctuation, symbols and spaces. Both go by `CheckTenantPrefix`. The leader checks a new key before the log, so earlier entries and restored keys apply as they did.
+**Fix.** `memory.IsSeparator` lists what is one: punctuation, symbols, spaces and control characters. Both go by `CheckTenantPrefix`. The leader checks a new key before the log, so earlier entries and restored keys apply as they did.
 
 **Cost.** A prefix of fixed width, such as a UUID, needs a separator too. Keys that exist keep their reach until they are revoked.
 

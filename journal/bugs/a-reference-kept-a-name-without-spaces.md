@@ -8,4 +8,6 @@
 
 **Fix.** Each character of such a script counts as a word, by the list that searches use. That also finds a Latin name amid such text.
 
+**Tried first.** The first list of separators lacked control characters and the zero-width space, so a name after one passed, though it had been refused before. A tester of the fix found that.
+
 **Test.** `TestAReferenceHoldsNoOwnersNameInAnyScript`.

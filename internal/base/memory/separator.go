@@ -6,7 +6,10 @@ import (
 )
 
 // IsSeparator reports whether a character parts the words of a name. Vowel signs, accents and joiners do not.
-func IsSeparator(r rune) bool { return unicode.IsPunct(r) || unicode.IsSymbol(r) || unicode.IsSpace(r) }
+func IsSeparator(r rune) bool {
+	const zeroWidthSpace = '\u200b'
+	return unicode.In(r, unicode.Punct, unicode.Symbol, unicode.White_Space, unicode.Cc) || r == zeroWidthSpace
+}
 
 // IsUnspaced reports whether a character is of a script that writes words together.
 func IsUnspaced(r rune) bool {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestATenantsPrefixEndsWithASeparatorInAnyScript(t *testing.T) {
-	for _, prefix := range []string{"acme:", "acme/", "acme-", "acme_", "acme|", "acme ", "टाटा:", "公司："} {
+	for _, prefix := range []string{"acme:", "acme/", "acme-", "acme_", "acme|", "acme ", "acme\x1f", "टाटा:", "公司："} {
 		if err := memory.CheckTenantPrefix(prefix); err != nil {
 			t.Errorf("%q is refused: %v", prefix, err)
 		}
