@@ -554,6 +554,7 @@ func TestANodeWithoutAReplicaReturnsOnAFormerStoreAtANewAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	id := c.knownMap().ID()
 	c.configure = func(cfg *node.Config) { cfg.ClusterID = id }
+	c.do(put("k", time.Hour))
 	m := c.joinAs(memory.StoreVersion)
 	c.wait(time.Second)
 	m.kill()
