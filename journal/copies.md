@@ -58,5 +58,5 @@ A snapshot of a whole disk or bucket keeps its identity, and so does a target th
 | A replica's target lacks evidence that was confirmed | The replica marks it. No erase is confirmed there, and a restore from it is refused for the gap. A node looks for its latest evidence every 2 s, and for each shard's every 2 minutes. |
 | All replicas of a shard see the clone | They confirm erases there. But each tells one other node every 2 s, in turn, and a node whose target lacks that evidence marks it likewise. |
 | All running nodes see the clone | No node can tell, and they confirm erases there. The target gets no more writes, so a restore from it is refused, since the time of the loss is later. |
-| The target is put back across a change of its key | No erase is confirmed there, but it is not marked. Only the time of the loss refuses a restore. |
+| The target is put back across a change of its key | No erase is confirmed there, and it is marked without a key (`bugs/a-target-put-back-across-a-change-of-key-was-not-marked.md`). |
 | The control group's leader misses the newest backup | The status says so within 2 s. |

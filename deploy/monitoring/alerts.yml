@@ -121,6 +121,13 @@ groups:
         annotations:
           summary: Erases are not acknowledged, because the backup target does not take their evidence.
           description: lethe backup status shows the cause.
+      - alert: LetheBackupTargetFails
+        expr: max by (job) (lethe_cluster_backup_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The backup target is away, or fails. A restore may lack the writes since, and erases may not be acknowledged.
+          description: lethe backup status shows the cause.
       - alert: LetheBackupLate
         expr: max by (job) (lethe_cluster_backup_age_seconds / lethe_cluster_backup_interval_seconds) > 2
         for: 5m

@@ -22,6 +22,7 @@ tests:
       - {series: 'lethe_node_purge_age_seconds{job="lethe-well"}', values: 60000x30}
       - {series: 'lethe_cluster_purge_lag_seconds{job="lethe-well"}', values: 80000x30}
       - {series: 'lethe_node_evidence_lag_seconds{job="lethe-well"}', values: 1x30}
+      - {series: 'lethe_cluster_backup_failing{job="lethe-well"}', values: 0x27 1x2}
       - {series: 'lethe_cluster_backup_interval_seconds{job="lethe-well"}', values: 86400x30}
       - {series: 'lethe_cluster_backup_age_seconds{job="lethe-well"}', values: 100000x30}
       - {series: 'lethe_cluster_holdouts{job="lethe-well", fleet="app"}', values: 0x10 3x10 0x10}
@@ -58,6 +59,7 @@ tests:
       - {series: 'lethe_node_purge_age_seconds{job="lethe-ill"}', values: 80000x30}
       - {series: 'lethe_cluster_purge_lag_seconds{job="lethe-ill"}', values: 90000x30}
       - {series: 'lethe_node_evidence_lag_seconds{job="lethe-ill"}', values: 20x30}
+      - {series: 'lethe_cluster_backup_failing{job="lethe-ill"}', values: 1x30}
       - {series: 'lethe_cluster_backup_interval_seconds{job="lethe-ill"}', values: 86400x30}
       - {series: 'lethe_cluster_backup_age_seconds{job="lethe-ill"}', values: 200000x30}
       - {series: 'lethe_cluster_holdouts{job="lethe-ill", fleet="app"}', values: 3x30}
@@ -95,6 +97,7 @@ tests:
           - {labels: '{job="lethe-ill", alertname="LethePurgeLate"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LethePurgeOverdue"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheEvidenceLag"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheBackupTargetFails"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheBackupLate"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheRaiseHeldUp"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheFencedRequests"}', value: 1}

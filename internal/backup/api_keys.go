@@ -33,7 +33,7 @@ func saveAPIKeys(b Bucket, stream uint64, keys *wire.Keys) (uint64, error) {
 		}
 		return nil
 	}
-	err := update(b, name, raise)
+	err := onReserve(b, func() error { return update(b, name, raise) })
 	if errors.Is(err, ErrDamaged) {
 		err = replaceDamaged(b, name, wire.SavedKeys{Keys: *keys})
 	}

@@ -34,6 +34,9 @@ func KeysOf(b Bucket) wire.TargetKeys {
 	return wire.TargetKeys{}
 }
 
+// ErrWrongKey means that none of the given keys opens the lineage.
+var ErrWrongKey = errors.New("the backup key is wrong")
+
 var errPlain = errors.New("the target is not encrypted, though a backup key was given, so anyone who can write there could have put it in place of yours; " +
 	"if you know that yours is plain, start the nodes, or run the command, without --backup-key")
 

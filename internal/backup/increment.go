@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -73,6 +75,12 @@ const (
 
 func incrementsPrefix(backup memory.Time, stream uint64) string {
 	return fmt.Sprintf("%sincrements-%016x/", backupPrefix(backup), stream)
+}
+
+// MayListEmptyFolders reports whether the listing of a folder may name others that hold nothing. That of the
+// increments has one for each shard, and a restore lists it for each shard, so a look into each would cost the square.
+func MayListEmptyFolders(folder string) bool {
+	return HoldsRows(folder) && strings.HasPrefix(path.Base(folder), "increments-")
 }
 
 // A Tray is where one node puts the parcels of one backup.

@@ -7,8 +7,8 @@ import (
 )
 
 // Increments grow until the retention ends, so they can fill a target, and erases would then wait. No target says
-// how much room it has. So some filler holds room back, and evidence that does not fit deletes it. Increments then
-// stop, until twice that room has been shown to be free.
+// how much room it has. So some filler holds room back, and evidence that does not fit deletes it. Increments and
+// backups then stop, until twice that room has been shown to be free.
 const (
 	reservePieces     = 4
 	reservePieceBytes = 2 << 20
@@ -35,7 +35,7 @@ func readReserve(b Bucket) (reserve, error) {
 
 var errReserveSpent = errors.New("the target is full, and its last room is kept for erases; enlarge it, or shorten the retention")
 
-// CheckRoom returns an error while increments must leave the target's room to evidence.
+// CheckRoom returns an error while increments and backups must leave the target's room to evidence.
 func CheckRoom(b Bucket) error {
 	r, err := readReserve(b)
 	if r.Spent {
@@ -78,20 +78,27 @@ func fillReserve(b Bucket) error {
 	return b.Delete(surplus...)
 }
 
-// putOnReserve is putJSON for what must find room. A target is taken for full if it answers a read between two failed writes.
 func putOnReserve(b Bucket, name string, value any) error {
-	err := putJSON(b, name, value)
-	if err == nil || errors.Is(err, ErrSilent) {
+	return onReserve(b, func() error { return putJSON(b, name, value) })
+}
+
+// onReserve is for a write that must find room. A target is taken for full if it answers a read between two failed writes.
+func onReserve(b Bucket, write func() error) error {
+	mayLackRoom := func(err error) bool {
+		return err != nil && !errors.Is(err, ErrSilent) && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrChanged)
+	}
+	err := write()
+	if !mayLackRoom(err) {
 		return err
 	}
 	if r, _ := readReserve(b); r.Pieces == 0 {
 		return err
 	}
-	if err = putJSON(b, name, value); err == nil || errors.Is(err, ErrSilent) {
+	if err = write(); !mayLackRoom(err) {
 		return err
 	}
 	if deleteFolder(b, reservePrefix) != nil || putJSON(b, reserveStateName, reserve{Spent: true}) != nil {
 		return err
 	}
-	return putJSON(b, name, value)
+	return write()
 }

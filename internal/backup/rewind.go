@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -26,6 +27,9 @@ func (r *rewind) openLeg(b Bucket, wants func(memory.Hash) bool) error {
 	if leg.bundle != "" {
 		return r.openBundle(b, leg)
 	}
+	if leg.parcel != "" {
+		return r.openParcel(b, leg)
+	}
 	c := codec.Decoder(leg.Changes)
 	for !c.Failed() && len(c.Buffer()) > 0 {
 		ch, rest := change{}, c.Buffer()
@@ -37,6 +41,37 @@ func (r *rewind) openLeg(b Bucket, wants func(memory.Hash) bool) error {
 		return fmt.Errorf("the increment of places %v that ends at %s %w", leg.Range, leg.To, ErrDamaged)
 	}
 	return nil
+}
+
+// openParcel gives a leg its changes again. A node that still runs may have bundled them since the search.
+func (r *rewind) openParcel(b Bucket, leg link) error {
+	objects, err := b.Get(leg.parcel)
+	if err != nil {
+		return err
+	}
+	hasLeg := func(s Span) bool {
+		return s.Range == leg.Range && s.Repairs == leg.Repairs && s.From <= leg.From && leg.To <= s.To
+	}
+	if parcel, err := unpackIncrements(leg.parcel, objects[0]); err == nil {
+		if i := slices.IndexFunc(parcel, func(in Increment) bool { return hasLeg(in.Span) }); i >= 0 {
+			r.legs = append(r.legs, link{Increment: Increment{leg.Span, parcel[i].Changes}})
+			return nil
+		}
+	}
+	folder := path.Dir(path.Dir(leg.parcel)) + "/" + fmt.Sprintf(bundlesFormat, leg.Range.First, leg.Range.Last)
+	err = eachNamed(b, folder, func(name string) error {
+		if span, ok := parseBundle(leg.Range, name); ok && hasLeg(span) {
+			leg.bundle = folder + name
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case leg.bundle == "":
+		return fmt.Errorf("%s %w", leg.parcel, ErrMissing)
+	}
+	return r.openBundle(b, leg)
 }
 
 // openBundle puts the bundle's increments in the place of its leg.

@@ -13,15 +13,20 @@ import (
 type link struct {
 	Increment
 	node   wire.NodeID // of a parcel
+	parcel string      // to read again, if the changes were not kept
 	bundle string
 }
+
+// keptBytes bounds the changes that a search keeps. Parcels pile up without end while they cannot be bundled.
+const keptBytes = 8 << 20
 
 // A search is for the increments and the patches that follow a backup.
 type search struct {
 	until  memory.Time
 	places wire.Range
 	nodes  func(wire.NodeID) bool // whose parcels are read
-	keep   bool                   // the changes in those
+	keep   bool                   // the changes in those, or else where they are
+	kept   int                    // bytes
 	forks  []wire.Fork
 
 	links   map[wire.Range][]link
@@ -53,9 +58,9 @@ func (q *search) in(b Bucket, t Tray) error {
 		if !parses(name, trayFormat, &t.Node) || !q.nodes(t.Node) {
 			return nil
 		}
-		damaged, err := t.parcels(b, memory.LastTime, func(_ string, parcel increments) bool {
+		damaged, err := t.parcels(b, memory.LastTime, func(name string, parcel increments) bool {
 			for _, in := range parcel {
-				q.add(link{Increment: in, node: t.Node})
+				q.add(link{Increment: in, node: t.Node, parcel: name})
 			}
 			return true
 		})
@@ -74,7 +79,7 @@ func (q *search) in(b Bucket, t Tray) error {
 			return nil
 		}
 		return eachNamed(b, prefix+name, func(bundle string) error {
-			if span := (Span{Range: places}); parses(bundle, bundleFormat, (*int64)(&span.From), (*int64)(&span.To), &span.Repairs) {
+			if span, ok := parseBundle(places, bundle); ok {
 				q.add(link{Increment: Increment{Span: span}, bundle: prefix + name + bundle})
 			}
 			return nil
@@ -87,12 +92,14 @@ func (q *search) add(l link) {
 		return
 	}
 	known := q.links[l.Range]
-	if q.keep {
-		l.Changes = slices.Clone(l.Changes) // to let go of the parcel
-	} else if last := len(known) - 1; last >= 0 && known[last].node == l.node && known[last].To == l.From {
+	switch last := len(known) - 1; {
+	case q.keep && q.kept+len(l.Changes) <= keptBytes:
+		l.Changes, l.parcel = slices.Clone(l.Changes), "" // to let go of the parcel
+		q.kept += len(l.Changes)
+	case !q.keep && last >= 0 && known[last].node == l.node && known[last].To == l.From:
 		known[last].To = l.To // a plan holds the links of all shards
 		return
-	} else {
+	default:
 		l.Changes = nil
 	}
 	q.links[l.Range] = append(known, l)
@@ -112,6 +119,13 @@ func parsePatch(backup memory.Time, name string) (patch wire.Part, ok bool) {
 	patch.Backup = backup
 	ok = parses(name, patchFormat, &patch.Range.First, &patch.Range.Last, &patch.Shard, (*int64)(&patch.Time), &patch.Repairs)
 	return patch, ok
+}
+
+// parseBundle takes a name among a range's bundles.
+func parseBundle(places wire.Range, name string) (span Span, ok bool) {
+	span.Range = places
+	ok = parses(name, bundleFormat, (*int64)(&span.From), (*int64)(&span.To), &span.Repairs)
+	return span, ok
 }
 
 func parses(name, format string, numbers ...any) bool {

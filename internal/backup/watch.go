@@ -81,10 +81,15 @@ func (w *Watch) check(b Bucket) (tail, error) {
 // flagBehind writes the flag first, since the mark would hide the loss from the next look.
 func (w *Watch) flagBehind(b Bucket, found tail) error {
 	l, err := readLineage(b)
-	if err != nil || l.vacatedBy(w.Stream.ID) || w.Unserved {
+	switch v, isVault := b.(Vault); {
+	case w.Unserved:
 		return err
-	}
-	if l.last() != w.Stream.ID {
+	case isVault && found.mark > 0 && (errors.Is(err, ErrBehind) || errors.Is(err, ErrWrongKey)):
+		// It has this journal, but a former key. Flags and marks are read only by their names, so they need none.
+		b, err = v.Unwrap(), nil
+	case err != nil || l.vacatedBy(w.Stream.ID):
+		return err
+	case l.last() != w.Stream.ID:
 		return errNotOurs
 	}
 	if !found.behind {

@@ -148,6 +148,9 @@ func (m *Machine) waitForShards(there func(*wire.ShardReport) bool, chore string
 		}
 	}
 	return firstLines(behind, "shards", func(s wire.Shard) string {
+		if m.backups.Silence != "" { // a shard reports a step only once the target has its evidence
+			return fmt.Sprintf("shard %d to %s, which needs most of nodes %v, and may need the backup target: %s", s.ID, chore, s.Replicas, m.backups.Silence)
+		}
 		return fmt.Sprintf("shard %d to %s; if it stalls, check that most of nodes %v are up", s.ID, chore, s.Replicas)
 	})
 }

@@ -318,6 +318,9 @@ type Backups struct {
 	Keys       []BackupKey    `json:"keys,omitempty"`       // only in the reply to GetBackups
 }
 
+// Fails reports whether the cluster has a target, and a problem with it.
+func (b *Backups) Fails() bool { return b.Target != nil && b.Problem != nil }
+
 // TargetState says whether a cluster has a backup target.
 type TargetState string
 

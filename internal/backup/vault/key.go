@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/lethe/internal/backup"
 )
 
 // A Key is an operator's, or one of a target's data keys.
@@ -84,7 +86,7 @@ func (keys Keys) find(id keyID) (Key, bool) {
 // The ways in which a process can lack a target's key. Neither is damage.
 var (
 	ErrNoKey    = errors.New("the backup key is missing")
-	ErrWrongKey = errors.New("the backup key is wrong")
+	ErrWrongKey = backup.ErrWrongKey
 )
 
 func (keys Keys) lack(id string) error {

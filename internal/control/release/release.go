@@ -28,6 +28,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j.shards()
 	j.nodes()
 	j.health()
+	j.target(backups)
 	j.bars()
 	j.links()
 	j.certificates()
@@ -148,6 +149,13 @@ func (j *judge) health() {
 	if len(behind) > 0 {
 		j.find(wire.Wait, about(behind, "Node %s is behind", "%d nodes are behind (%s)")+", so "+count(len(shards), "shard has", "shards have")+" a replica that is not current.",
 			"Imports and re-keys slow down meanwhile. Stop no other node until that has ended.")
+	}
+}
+
+func (j *judge) target(backups *wire.Backups) {
+	if backups.Fails() {
+		j.find(wire.Wait, "The backup target has a problem: "+*backups.Problem+".",
+			"Floors, policies and re-keys wait for a target that takes no evidence. Mend it first; `lethe backup status` shows more.")
 	}
 }
 

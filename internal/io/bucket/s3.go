@@ -157,7 +157,7 @@ func (s *s3) List(folder string) (names []string, _ error) {
 	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder}) {
 		exists, err := true, object.Err
-		if err == nil && strings.HasSuffix(object.Key, "/") {
+		if err == nil && strings.HasSuffix(object.Key, "/") && !backup.MayListEmptyFolders(folder) {
 			exists, err = s.holdsObjects(ctx, object.Key)
 		}
 		if err != nil {

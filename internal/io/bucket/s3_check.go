@@ -74,7 +74,7 @@ func (s *s3) checkConditions() error {
 	} else if err != nil {
 		return fmt.Errorf("a conditional write to the bucket failed: %w", err)
 	}
-	if err := refuses(""); err != nil {
+	if err := cmp.Or(refuses(""), s.checkListed(name)); err != nil {
 		return cmp.Or(err, s.Delete(name))
 	}
 	_, outdated, err := s.get(name)
@@ -90,6 +90,19 @@ func (s *s3) checkConditions() error {
 		err = cmp.Or(err, refuses(outdated.Get("ETag")), s.Delete(name), refuses(current.Get("ETag")))
 	}
 	return cmp.Or(err, s.Delete(name))
+}
+
+// checkListed notices a store that cleans the name of an object, but not the prefix of a listing.
+func (s *s3) checkListed(name string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + name}) {
+		if object.Err != nil || object.Key == s.prefix+name {
+			return s.explain(object.Err, listing, name)
+		}
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("the store does not list the object %s, which it has just taken; "+
+		"use a prefix without `//`, `.` or `..`, and a store whose listings show every write", s.prefix+name))
 }
 
 var errRacy = errors.New("the store lets racing writes with one condition through, so it could lose a restore's claim or keep a deleted backup; " +

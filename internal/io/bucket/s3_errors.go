@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"crypto/x509"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -57,10 +58,30 @@ func (s *s3) explain(err error, a action, name string) error {
 	return err
 }
 
+// passingCodes are the errors that pass, though their status blames the request.
+var passingCodes = []string{
+	"RequestTimeout", "RequestTimeoutException", "IncompleteBody", "BadDigest", "OperationAborted", "PriorRequestNotComplete", conflictCode,
+	"SlowDown", "SlowDownRead", "SlowDownWrite", "Throttling", "ThrottlingException", "ThrottledException", "TooManyRequestsException",
+	"RequestThrottled", "RequestThrottledException", "RequestLimitExceeded", "BandwidthLimitExceeded",
+	"KMS.ThrottlingException", "KMS.KMSInternalException", "KMS.KeyUnavailableException", "KMS.DependencyTimeoutException",
+}
+
+// markIfPassing gives such an error a status for which the library repeats a request, since its own list of codes is closed.
+func markIfPassing(resp *http.Response, body []byte) {
+	const clientClosedRequest = 499 // from nginx
+	if resp.StatusCode < http.StatusBadRequest {
+		return
+	}
+	var answer struct{ Code string }
+	hasPassingCode := xml.Unmarshal(body, &answer) == nil && slices.Contains(passingCodes, answer.Code)
+	if hasPassingCode || slices.Contains([]int{http.StatusRequestTimeout, http.StatusTooManyRequests, clientClosedRequest}, resp.StatusCode) {
+		resp.StatusCode = http.StatusServiceUnavailable
+	}
+}
+
 func passes(answer minio.ErrorResponse) bool {
 	status := answer.StatusCode
-	failsForNow := status >= http.StatusInternalServerError && status != http.StatusNotImplemented && status != http.StatusInsufficientStorage
-	return failsForNow || status == http.StatusTooManyRequests || answer.Code == "RequestTimeout" || answer.Code == conflictCode
+	return status >= http.StatusInternalServerError && status != http.StatusNotImplemented && status != http.StatusInsufficientStorage
 }
 
 func wasCutOff(err error) bool {

@@ -98,6 +98,12 @@ func racyHandler(gives, expects, header string, streams bool) http.HandlerFunc {
 		switch match := r.Header.Get("If-Match"); {
 		case r.URL.Query().Has("versioning"):
 			fmt.Fprint(w, "<VersioningConfiguration/>")
+		case r.URL.Query().Has("list-type"): // of one object
+			if key := r.URL.Query().Get("prefix"); objects["/backups/"+key] != nil {
+				fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s</Key></Contents></ListBucketResult>", key)
+			} else {
+				fmt.Fprint(w, "<ListBucketResult/>")
+			}
 		case r.Method == http.MethodDelete:
 			delete(objects, r.URL.Path)
 			w.WriteHeader(http.StatusNoContent)

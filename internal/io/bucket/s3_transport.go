@@ -69,6 +69,7 @@ func (t storeOnly) RoundTrip(req *http.Request) (*http.Response, error) {
 	if !isStores(req, resp, body) {
 		return nil, fmt.Errorf("the answer, %s, is not that of an S3 store; check the endpoint, and any proxy in front of it", resp.Status)
 	}
+	markIfPassing(resp, body)
 	resp.Body = io.NopCloser(bytes.NewReader(body))
 	return resp, nil
 }

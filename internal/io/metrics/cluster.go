@@ -27,6 +27,7 @@ var (
 	migrationRows  = newGauge("lethe_cluster_migration_rows", "The latest migration's rows.", "stage")
 	backupAge      = newGauge("lethe_cluster_backup_age_seconds", "Time since the start of the latest complete backup, or else of the first try.")
 	backupInterval = newGauge("lethe_cluster_backup_interval_seconds", "How often a backup is due.")
+	backupFailing  = newGauge("lethe_cluster_backup_failing", "1 if the backup target is away, or has any other problem.")
 )
 
 func (s scrape) cluster(status *wire.Status, present memory.Time) {
@@ -65,6 +66,9 @@ func (s scrape) cluster(status *wire.Status, present memory.Time) {
 }
 
 func (s scrape) backups(backups *wire.Backups, present memory.Time) {
+	if backups.Target != nil {
+		s.set(backupFailing, oneIf(backups.Fails()))
+	}
 	if backups.State != wire.TargetActive || len(backups.Kept) == 0 {
 		return
 	}

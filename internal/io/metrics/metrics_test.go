@@ -49,6 +49,7 @@ func newScene(t *testing.T) *scene {
 	s.post("admin/migrations/start", 2, `{"name": "m", "version": 2, "from": {"namespace": ["a"]}, "to": {"namespace": ["b"]}}`)
 	s.await(`lethe_cluster_migration_rows{stage="moved"}`, 1, 1)
 	s.await(`lethe_cluster_backup_age_seconds`, 0, 600)
+	s.await(`lethe_cluster_backup_failing`, 0, 0)
 	return s
 }
 

@@ -79,8 +79,9 @@ func (job *copyJob) step(began time.Duration) {
 	}
 	var e *wire.Entry
 	var done bool
+	sparesReserve := job.snapshot != nil && r.shard.State().Recording().On() // without increments, nothing fills it again
 	r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), func(b backup.Bucket) (err error) {
-		if job.Patches != 0 {
+		if sparesReserve {
 			err = backup.CheckRoom(b)
 		}
 		if err == nil {

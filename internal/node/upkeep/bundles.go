@@ -53,7 +53,9 @@ func (k *Keeper) bundle(now time.Duration) {
 	}
 	k.node.AtTarget(t.location, t.identity, func(target backup.Bucket) (err error) {
 		for more := true; more && err == nil; {
-			more, err = t.Bundle(target, before, nonce)
+			if err = backup.CheckRoom(target); err == nil {
+				more, err = t.Bundle(target, before, nonce)
+			}
 		}
 		return err
 	}, func(error, time.Duration) { b.busy = false })
