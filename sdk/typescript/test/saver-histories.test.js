@@ -66,7 +66,7 @@ async function story(seed, kind, checkpointer) {
   let state = await graph.getState(thread);
   for (let turn = 0; turn < 24; turn++) {
     const action = forks.length > 0 ? pick(["say", "say", "say", "say", "fork", "update"]) : "say";
-    const fork = { configurable: { ...thread.configurable, checkpoint_id: pick(forks) } };
+    const fork = { configurable: { ...thread.configurable, checkpoint_ns: "", checkpoint_id: pick(forks) } };
     const config = action === "say" ? thread : pick([fork, fork, state.next.length > 0 ? fork : thread]);
     const input = {
       messages: [new HumanMessage({ id: `h${turn}`, content: "hi ".repeat(99) })],
