@@ -6,5 +6,6 @@ require("./current.js").follow({
   ...require("@langchain/core/retrievers"),
   ...require("@langchain/core/runnables"),
   ...require("@langchain/core/tools"),
+  ...require("@langchain/langgraph-checkpoint"),
 });
 module.exports = require("./index.js");

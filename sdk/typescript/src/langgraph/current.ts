@@ -13,8 +13,9 @@ import * as retrievers from "@langchain/core/retrievers";
 import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
+import { AsyncBatchedStore } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
-import { type Graph, heldByGraphs, noteCalls, onGraphClass } from "./graphs.js";
+import { type Graph, heldByGraphs, noteAskers, noteCalls, onGraphClass } from "./graphs.js";
 import { takeOver } from "./handover.js";
 import { guardCaches } from "./node-cache.js";
 import { makingUpRunId, notingRunId } from "./run-ids.js";
@@ -137,7 +138,10 @@ function noteRunIds(prototype: object): void {
 
 const followed = new WeakSet<object>();
 
-type Build = typeof managers & typeof retrievers & typeof runnables & typeof tools;
+type Build = typeof managers &
+  typeof retrievers &
+  typeof runnables &
+  typeof tools & { AsyncBatchedStore: typeof AsyncBatchedStore };
 
 /** Wraps the classes of one build of LangChain, once. */
 export function follow(build: Build): void {
@@ -164,6 +168,7 @@ export function follow(build: Build): void {
     build.RunnableWithMessageHistory,
   ])
     wrap(kind.prototype, "batch", inOneRun);
+  noteAskers(build.AsyncBatchedStore.prototype);
   onGraphClass(build.Runnable.prototype, followGraphs);
 }
 
@@ -180,14 +185,14 @@ function followGraphs(graphs: object): void {
   wrap(graphs, "streamLog", eachChunkInRun);
 }
 
-follow({ ...managers, ...retrievers, ...runnables, ...tools });
+follow({ ...managers, ...retrievers, ...runnables, ...tools, AsyncBatchedStore });
 try {
   // The CommonJS build has classes of its own. Bundlers do not follow this require; they follow that of commonjs.cts.
   const load = createRequire(import.meta.url);
   const parts = ["callbacks/manager", "retrievers", "runnables", "tools"].map(
     (part) => load(`@langchain/core/${part}`) as object,
   );
-  follow(Object.assign({}, ...parts) as Build);
+  follow(Object.assign({}, ...parts, load("@langchain/langgraph-checkpoint")) as Build);
 } catch {
   // A bundle cannot load that build.
 }

@@ -5,7 +5,7 @@ import type { RunnableConfig } from "@langchain/core/runnables";
 import { Lethe } from "../client.js";
 import type * as t from "../types.js";
 import { runIdOf } from "./run-ids.js";
-import { eachChunkIn } from "./wrapping.js";
+import { eachChunkIn, wrap } from "./wrapping.js";
 
 /** One call of a graph or a subgraph. */
 export class GraphCall {
@@ -40,9 +40,28 @@ const calls = new AsyncLocalStorage<GraphCall>();
 
 export const currentCall = () => calls.getStore();
 
+/** A graph's queue sends all operations in that graph's call, also those that a graph within it has asked for. */
+const askers = new WeakMap<object, GraphCall | undefined>();
+const askersOfBatch = new AsyncLocalStorage<(GraphCall | undefined)[]>();
+
+/** Wraps the prototype of those queues. */
+export function noteAskers(queues: object): void {
+  wrap(queues, "enqueueOperation", (enqueue, [operation]) => {
+    askers.set(operation as object, currentCall());
+    return enqueue();
+  });
+}
+
+export function forAskers<T>(operations: object[], work: () => T): T {
+  const others = operations.map((each) => askers.get(each)).filter((call) => call && call !== currentCall());
+  return others.length > 0 ? askersOfBatch.run(others, work) : work();
+}
+
 /** Gives the first reads of the graphs that the caller is in. The run may have deleted those threads since. */
 export const heldByGraphs = (ownerId: string): t.Seen[] =>
-  (currentCall()?.chain() ?? []).flatMap(({ visit }) => (visit?.ownerId === ownerId ? [visit.read] : []));
+  [currentCall(), ...(askersOfBatch.getStore() ?? [])]
+    .flatMap((call) => call?.chain() ?? [])
+    .flatMap(({ visit }) => (visit?.ownerId === ownerId ? [visit.read] : []));
 
 /** The keys of a config that savers take their owners from. */
 export const ownerKeys = new Set<string>();

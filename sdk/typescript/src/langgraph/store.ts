@@ -13,6 +13,7 @@ import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { currentGuard, currentRun, resuming } from "./current.js";
 import { indexesAll, leftOut, textsAt } from "./fields.js";
+import { forAskers } from "./graphs.js";
 import { handOver } from "./handover.js";
 import { noteClient } from "./node-cache.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
@@ -113,7 +114,7 @@ export class LetheStore extends BaseStore {
   }
 
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
-    return (await this.#carryOut(operations, this.#settings)) as OperationResults<Op>;
+    return (await forAskers(operations, () => this.#carryOut(operations, this.#settings))) as OperationResults<Op>;
   }
 
   async #carryOut(given: Operation[], settings: Settings): Promise<unknown[]> {
