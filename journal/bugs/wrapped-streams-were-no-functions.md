@@ -6,6 +6,6 @@
 
 **Fix.** It gives `FunctionType` as its `__class__`, hands all other attributes on to the method, and is pickled by name.
 
-**Left.** If a loop shuts down while a wrapped stream is unfinished and its cleanup awaits, asyncio may log "asynchronous generator is already running".
+A loop that shut down also closed an unfinished stream and its wrap at once, and logged "asynchronous generator is already running". It now knows only of the wrap.
 
-**Test:** `test_a_wrapped_stream_passes_for_a_function`.
+**Tests:** `test_a_wrapped_stream_passes_for_a_function` and `test_a_loop_closes_unfinished_streams_once_and_without_an_error`.

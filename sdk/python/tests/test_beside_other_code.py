@@ -11,7 +11,7 @@ from unittest import mock
 import greenlet
 import pytest
 from langchain_core.language_models import BaseChatModel, FakeListChatModel
-from langchain_core.runnables import RunnableLambda
+from langchain_core.runnables import Runnable, RunnableLambda
 from langgraph.graph import START, StateGraph
 from langgraph.store.base.batch import AsyncBatchedBaseStore
 from test_saver import chat, on, say, texts
@@ -134,6 +134,28 @@ def test_a_wrapped_stream_passes_for_a_function():
     with mock.patch.object(Aliasing, "stream", autospec=True) as stream:
         model.stream("hello")
     stream.assert_called_once_with(model, "hello")
+
+
+def test_a_loop_closes_unfinished_streams_once_and_without_an_error():
+    kept, closed, errors = [], [], []
+
+    class Endless(Runnable):
+        invoke = None
+
+        async def astream(self, input, config=None):
+            try:
+                yield input
+            finally:
+                await asyncio.sleep(0)
+                closed.append(input)
+
+    async def begin():
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+        kept.append(Endless().astream("kept"))
+        await anext(kept[0])
+
+    asyncio.run(begin())
+    assert (closed, errors) == (["kept"], [])
 
 
 @pytest.mark.parametrize("way", ["delete of a run", "erase of a part"])

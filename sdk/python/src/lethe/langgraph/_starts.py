@@ -6,7 +6,8 @@ So each stream and batch of each class notes the time of its call. The runs that
 import contextlib
 import functools
 import inspect
-from collections.abc import AsyncGenerator, Generator, Iterator
+import sys
+from collections.abc import AsyncGenerator, Awaitable, Generator, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -100,7 +101,7 @@ async def _streamed(call: _Call, chunks: AsyncGenerator[Any, Any]) -> AsyncGener
     with call.lasting(), contextlib.suppress(StopAsyncIteration):
         async with contextlib.aclosing(chunks):
             with call.entered():
-                chunk = await anext(chunks)
+                chunk = await _first_unseen(chunks)
             while True:
                 try:
                     sent = yield chunk
@@ -108,6 +109,16 @@ async def _streamed(call: _Call, chunks: AsyncGenerator[Any, Any]) -> AsyncGener
                     chunk = await chunks.athrow(error)
                 else:
                     chunk = await chunks.asend(sent)
+
+
+def _first_unseen(chunks: AsyncGenerator[Any, Any]) -> Awaitable[Any]:
+    """Its wrap closes it. A loop that knew of both would close them at once as it shuts down, which fails."""
+    hooks = sys.get_asyncgen_hooks()
+    sys.set_asyncgen_hooks(firstiter=None, finalizer=lambda _: None)
+    try:
+        return anext(chunks)
+    finally:
+        sys.set_asyncgen_hooks(*hooks)
 
 
 def _date_calls(kind: type) -> None:
