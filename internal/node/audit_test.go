@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,5 +48,35 @@ func TestANewKeysPrefixEndsWithASeparator(t *testing.T) {
 	reply := c.tryCallWith(admin, wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: key.ID(), Digest: key.Digest(), KeySpec: spec}})
 	if memory.CodeOf(reply.Err) != memory.InvalidRequest {
 		t.Errorf("a key that would also reach acme2 gets %v", reply.Err)
+	}
+}
+
+// If each took a turn, a crowd of them would hold up every re-key and policy.
+func TestKnownListsOfTemplatesShareOneRoundOfAQuorum(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.QuorumReads = true })
+	call := wire.Call{Verb: wire.RegisterTemplates, Templates: &wire.TemplateList{Templates: []string{"memories/{owner}"}}}
+	c.call(call)
+	call.Cluster = c.id
+	const calls = 100
+	leader, answered := c.leaderOfControl(), 0
+	for range calls {
+		leader.node.Handle(wire.JSONFrame(wire.ControlFrame, call), func(answer []byte) {
+			var reply wire.Reply
+			if err := json.Unmarshal(answer, &reply); err != nil || reply.Err != nil {
+				t.Errorf("the answer is %s", answer)
+			}
+			answered++
+		})
+	}
+	beats := 0
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		if letter.Topic == wire.BeatTopic && from == leader.id && answered < calls {
+			beats++
+		}
+		return false
+	}
+	c.until("all are answered", func() bool { return answered == calls })
+	if beats > calls/10 {
+		t.Errorf("the leader has sent %d heartbeats for %d calls", beats, calls)
 	}
 }

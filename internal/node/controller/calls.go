@@ -50,7 +50,10 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		c.raiseCertificateFloor(call, now, reply)
 	case c.givesUpTarget(call):
 		c.giveUpIfLost(call, now, reply)
-	case control.BearsOnNames(call.Verb), call.Verb == wire.RegisterTemplates:
+	case call.Verb == wire.RegisterTemplates:
+		// Any key that writes may repeat one, so only a new list takes a turn.
+		c.answerUnloggedOr(call, now, reply, func() { c.awaitTurn(waitingCall{call, reply}, c.Loop.Now()) })
+	case control.BearsOnNames(call.Verb):
 		c.awaitTurn(waitingCall{call, reply}, now)
 	default:
 		c.enqueue(call, now, reply)

@@ -30,13 +30,18 @@ func (c *Controller) takeTurn(now time.Duration) {
 			}
 		})
 	}
+	c.answerUnloggedOr(call.Call, now, end, func() { c.enqueue(call.Call, now, end) })
+}
+
+// answerUnloggedOr waits until the state is known to be current, and goes on if that holds no answer.
+func (c *Controller) answerUnloggedOr(call *wire.Call, now time.Duration, reply func(wire.Reply), goOn func()) {
 	c.group.Confirm(now, func(confirmed bool) {
 		if !confirmed {
-			c.redirect(now, end)
-		} else if reply, answered := c.state.AnswerUnlogged(call.Call); answered {
-			end(reply)
+			c.redirect(now, reply)
+		} else if answer, answered := c.state.AnswerUnlogged(call); answered {
+			reply(answer)
 		} else {
-			c.enqueue(call.Call, now, end)
+			goOn()
 		}
 	})
 }
