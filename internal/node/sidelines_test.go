@@ -234,6 +234,27 @@ func TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches(t *testing.T) {
 	}
 }
 
+// Five voters would not outlive the first zone, and three cannot bear a death and a reboot.
+func TestShardsServeAfterADeathAndARebootAmongUnevenZones(t *testing.T) {
+	if openbug.Reproduces(t, "have no leader") {
+		return
+	}
+	c := newCurrentCluster(t, 5, func(cfg *node.Config) {
+		cfg.Shards, cfg.Founders = 6, slices.Clone(cfg.Founders)
+		for i, zone := range []string{"a", "b", "c", "a", "a"} {
+			cfg.Founders[i].Zone = zone
+		}
+	})
+	c.wait(5 * time.Second)
+	c.members[1].crash()
+	c.wait(10 * time.Second)
+	c.members[0].reboot()
+	c.wait(10 * time.Second)
+	if stopped := slices.DeleteFunc(c.members[2].groups(), func(g wire.GroupState) bool { return g.Leader != 0 }); len(stopped) > 0 {
+		t.Errorf("these groups have no leader: %s", wire.JSON(stopped))
+	}
+}
+
 func TestANodeMayNotStopBesideASidelinedOne(t *testing.T) {
 	c := zonedCluster(t)
 	c.severed = fourthReachesOnly(0)

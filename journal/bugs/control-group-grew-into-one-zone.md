@@ -14,6 +14,9 @@ The size, the voters that stay and the newcomers all go by it. A group that was 
 A group that was to grow beside busy nodes could also be ordered to four voters, and stay so.
 
 **Cost.** A drain or a replacement of a voter waits while the only nodes in a suitable zone are down, for `--replace-after` at most, or cut off.
+Where two of three zones have one node each, three voters bear less than five did. Both of those nodes must not be lost at once, and while one is down no other voter can reboot and rejoin.
+A tester of the fix showed the second on five nodes, and `TestShardsServeAfterADeathAndARebootAmongUnevenZones` is expected to fail.
+To pass the silent node's seat to the large zone would cure that, but the loss of that zone would then end the group even if the node returned.
 
 **Tests.** `TestTheControlGroupHasFiveVotersOnlyIfTheyOutliveEachZone` and `TestEveryOrderOfTheControlGroupOutlivesEachZone`.
 The simulator now has uneven zones in one seed of five, judges the voters of each move that was ordered in quiet, and demands that all groups end up spread.
