@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -58,4 +59,24 @@ func TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing(t *testing.T) 
 		t.Errorf("a put gets %q", code)
 	}
 	w.mustPass(w.codeOf(w.owner, wire.Op{Kind: wire.ReopenOwner}))
+}
+
+// The notes of shortened deadlines leave nothing in the state by which a leader could tell.
+func TestTheRetryOfALostPutRevivesNoExpiredMemory(t *testing.T) {
+	if openbug.Reproduces(t, `a get of "k" finds 1 records`) {
+		return
+	}
+	w := newWreck(t, saving())
+	save := w.retriable(put("k", time.Hour))
+	w.loseAfter(func() {
+		w.mustPass(save())
+		w.do(touchFor("k", time.Second))
+		w.wait(2 * time.Second)
+		if found := w.do(get("k")); found.Records.Len() > 0 {
+			t.Fatal("it has not expired")
+		}
+	})
+	w.repair()
+	_ = save() // it may pass or be refused
+	w.expect("k", 0)
 }
