@@ -121,6 +121,7 @@ func TestAReplicaThatLosesItsStateConfirmsNoErase(t *testing.T) {
 		},
 		"it takes a snapshot": func(c *cluster, m *member) {
 			c.loses = func(from, to wire.NodeID, _ wire.Letter) bool { return from == m.id || to == m.id }
+			c.owner = "bo" // a reply to the erased owner would wait for the target as long as the erase does
 			for range 10 * c.logEntries {
 				c.until("another node serves", func() bool {
 					return slices.ContainsFunc(c.members[1:], func(other *member) bool {
