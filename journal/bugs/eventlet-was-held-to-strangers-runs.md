@@ -4,6 +4,6 @@
 
 **Cause.** A green thread [belonged to every run](work-that-a-hub-started-had-no-guard.md), and under eventlet every request is one. `spawn_n` makes a plain greenlet, which that rule did not see.
 
-**Fix.** If eventlet is loaded, both kinds get their run as they are spawned, as gevent's do. The store does not import eventlet. If a program does so later, the old rule holds, and `spawn_n` needs a handed guard.
+**Fix.** If eventlet is loaded, both kinds get their run as they are spawned, as gevent's do. The store does not import eventlet. Each run looks whether the program has.
 
 **Tests:** the two for eventlet in `test_beside_other_code.py`. They use a stand-in for its two ways to make a greenlet, since it is no dependency. The real one was run by hand, with `spawn`, `spawn_n`, `spawn_after` and a pool.

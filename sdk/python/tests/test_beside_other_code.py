@@ -18,7 +18,6 @@ from test_saver import chat, on, say, texts
 
 from lethe import ConflictError, LetheError, StaleEpochError
 from lethe.langgraph import LetheStore, _greenlets
-from lethe.langgraph._current import follow_eventlet
 
 
 @pytest.fixture
@@ -86,7 +85,6 @@ def eventlet(monkeypatch):
     module.GreenThread, module._spawn_n = GreenThread, lambda _, work: (None, greenlet.greenlet(work, hub))
     monkeypatch.setitem(sys.modules, module.__name__, module)
     monkeypatch.setattr(_greenlets, "announced", _greenlets.announced.copy())
-    follow_eventlet()
     return types.SimpleNamespace(spawn=GreenThread, spawn_n=lambda work: module._spawn_n(0, work)[1])
 
 

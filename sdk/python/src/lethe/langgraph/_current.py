@@ -94,6 +94,7 @@ def current_run(given: object = None, start: Start | None = None) -> Run:
 @contextlib.contextmanager
 def resuming(guard: str) -> Iterator[None]:
     """Within a run, the guard joins that. Otherwise the block is a run of its own."""
+    _follow_eventlet()
     around = run_if_any(None)
     run = around or Run()
     take_over(run, guard, is_new=not around)
@@ -181,6 +182,7 @@ def _noting_the_end(on_end: Callable[..., Any]) -> Callable[..., Any]:
 def _noting_the_start(on_start: Callable[..., Any]) -> Callable[..., Any]:
     def notes(callbacks: BaseCallbackManager, run_id: object) -> dict[str, object]:
         """A config of its own lacks what is around it."""
+        _follow_eventlet()
         run_id = if_given(run_id) or run_id_around({"callbacks": callbacks})
         return {_START: current_start(), _AROUND: threads_around(), _RUN_ID: run_id}
 
@@ -323,9 +325,14 @@ def _passing_the_queue(queued: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def follow_eventlet() -> None:
-    """Does not import it, which has side effects. A program that uses it does so first, to patch its modules."""
-    if (module := sys.modules.get("eventlet.greenthread")) and hasattr(module, "_spawn_n"):
+def _follow_eventlet() -> None:
+    """Importing it has side effects, so each run looks whether the program has done that by now."""
+    module: Any = sys.modules.get("eventlet.greenthread")
+    if (
+        hasattr(module, "GreenThread")
+        and hasattr(module, "_spawn_n")
+        and module.GreenThread not in _greenlets.announced
+    ):
         wrap(module, _errands.making_a_bare_greenlet, "_spawn_n")
         wrap(module.GreenThread, _errands.making_a_green_thread, "__init__")
         _greenlets.announced.add(module.GreenThread)
@@ -353,7 +360,6 @@ wrap(RunnableWithMessageHistory, _merging_in_a_run, "_merge_configs")
 wrap(RunnableWithMessageHistory, _as_one_run, "batch", "abatch")  # which are those of a sequence
 wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 wrap(AsyncBatchedBaseStore, _passing_the_queue, "aget", "asearch", "aput", "adelete", "alist_namespaces")
-follow_eventlet()
 
 with contextlib.suppress(ImportError):
     from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]

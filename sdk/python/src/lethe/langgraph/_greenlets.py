@@ -24,7 +24,7 @@ def waiting_contexts() -> Iterator[Context]:
 def is_stray() -> bool:
     """Tells whether a scheduler has started this work without a word of who asked for it.
 
-    That is a callback of gevent's link, a job in its pools of threads, and a greenlet of an eventlet imported late.
+    That is a callback of gevent's link, or a job in its pools of threads.
     """
     if not (module := sys.modules.get("greenlet")):
         return False
