@@ -17,6 +17,6 @@ An embedding without a name compares with any, since all that earlier versions s
 
 ## Details that took a second try
 
-- A node of version 6 refuses the new form as a float that is no number. So the session drops the name [while the floor is 6](bugs/a-request-leaves-before-its-floor.md). The request's fingerprint leaves it out, or a retry across the raise would be a conflict.
+- A node of version 6 refuses the new form as a float that is no number. So the session drops the name [while the floor is 6](bugs/models-need-the-control-group.md). The request's fingerprint leaves it out, or a retry across the raise would be a conflict.
 - The index keeps embeddings in blocks. A block for each change of name would cost 50 KB for each put where callers with and without a name take turns. So parts without a name share a block with named ones.
 - The stores do not guess a name from an embedder's attributes. A wrong guess refuses searches that were right.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -43,27 +42,18 @@ func (j *dataJob) fitFloor(c *Call) bool {
 	if j.attempt.Reopens() { // no old node can decode that, and a shard closes owners even before the raise has ended
 		return true
 	}
+	if j.withholdModels(floor) {
+		return true
+	}
 	floor, known := c.session.floorSinceStart(c)
 	if !known {
 		return false
-	}
-	if floor < memory.NamedModels && j.attempt.NamesModels() {
-		j.dropModels()
 	}
 	if needs := j.attempt.Needs(); needs > floor {
 		c.fail(wire.ErrNeedsFloor(needs))
 		return false
 	}
 	return true
-}
-
-// dropModels leaves the caller's operations as they are.
-func (j *dataJob) dropModels() {
-	j.Ops = slices.Clone(j.Ops)
-	for i := range j.Ops {
-		j.Ops[i].Embedding = j.Ops[i].Embedding.Floats()
-	}
-	j.attempt.Ops = j.Ops
 }
 
 // floorSinceStart returns the store floor as it was at some time during the call. Until that is known, the call has failed or must wait.

@@ -91,6 +91,8 @@ type dataJob struct {
 	relay   relay
 	debt    debt
 
+	withheld []wire.Op // the operations with their models' names, until the shard has said whether it takes those
+
 	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
 	// Room for what most calls need: one attempt at one operation.
@@ -256,7 +258,7 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 	j.attempt.Timeout = c.timeLeft()
 	j.attempt.Unhurried = j.Unhurried && c.writes && c.session.StoreFloor() >= memory.UnhurriedWrites
 	j.attempt.Patient = c.failover.patient
-	return j.attempt.AppendFrame(buf, &j.coder)
+	return j.toSend().AppendFrame(buf, &j.coder)
 }
 
 // errLateRepeat is for a caller that has set no not-after time, and so counts on its renewals.
@@ -291,6 +293,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		c.end(errLateRepeat)
 		return nil
 	}
+	j.withheld = nil // a follow-up may pass the fence
 	if slices.ContainsFunc(c.flights, func(other flight) bool { return other.address != f.address }) {
 		c.session.suspectMap(unreachableMapGap) // it names all the nodes that have gone silent
 	}
@@ -318,7 +321,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.overloadedUntil = cmp.Or(j.overloadedUntil, c.now+overloadPatience)
 	}
 	switch err := response.Err; {
-	case j.changesID(c, response):
+	case j.changesID(c, response), j.restoresModels(c, err):
 	case j.Joined && err.Code == memory.Unavailable:
 		c.end(ErrGoAlone)
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better

@@ -1,0 +1,50 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Below memory.NamedModels a request is served without the names of its embeddings' models, even while the control
+// group is down. So its own shard judges whether it may be: it goes without them, as one of the previous store version.
+// A shard that has the fence refuses that, and then gets the names.
+
+// withholdModels does so if the request needs no more than the floor otherwise. It leaves the caller's operations as they are.
+func (j *dataJob) withholdModels(floor memory.Version) bool {
+	nameless := j.attempt
+	nameless.Ops = slices.Clone(j.Ops)
+	for i := range nameless.Ops {
+		nameless.Ops[i].Embedding = nameless.Ops[i].Embedding.Floats()
+	}
+	if nameless.Needs() > floor {
+		return false
+	}
+	j.withheld, j.Ops, j.attempt.Ops = j.Ops, nameless.Ops, nameless.Ops
+	return true
+}
+
+// toSend returns the attempt, which must not pass the fence while it lacks the names.
+func (j *dataJob) toSend() *wire.Request {
+	if j.withheld == nil {
+		return &j.attempt
+	}
+	older := j.attempt
+	older.Lease.Versions.Store = min(older.Lease.Versions.Store, memory.NamedModels-1)
+	return &older
+}
+
+// restoresModels reports whether a refusal is that fence's, and then starts over with the names.
+func (j *dataJob) restoresModels(c *Call, refusal *memory.Error) bool {
+	byStoreFence := refusal.Code == memory.BelowFloor && strings.Contains(refusal.Message, "store version") // and not the app's
+	if j.withheld == nil || !byStoreFence {
+		return false
+	}
+	j.Ops, j.attempt.Ops, j.withheld = j.withheld, j.withheld, nil
+	doubt := c.inDoubt()
+	c.startOver()
+	c.doubt = doubt
+	return true
+}
