@@ -12,7 +12,7 @@ Without such a root it takes an annex for an owner, and puts two large values in
 - A store at floor 7 always has one root in the new form, the latch. So an old binary's census fails before it writes a row.
 - A `damaged` file that only says that a root cannot be decoded is checked by decoding all roots, and removed if they are sound. That needs no signature, since the check is exactly the claim.
 - An old binary gives an annex's pages an index, and version 7 never does. That mark costs no read, and travels with snapshots. A fold reads the pages of such an annex before it drops them.
-- A store without the latch is searched once, at the start. That completes the annexes' roots, and deletes the large values that no row refers to.
+- A store without the latch is searched once, at the start. That completes the annexes' roots, deletes the large values that no row refers to, and [gives the others a page each](a-mended-store-is-spoilt-again.md).
 
 With the real binaries, version 6 spoiled 106 annexes of one node, and version 7's first release then kept 46 of 240 erased values through a purge. After a start on this build and one more purge, none was left.
 

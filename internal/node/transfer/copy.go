@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -166,6 +167,9 @@ func (c *Copy) Install(b kv.Batch, done func()) {
 			r.host.Post(func(time.Duration) {
 				if err == nil {
 					err = c.arrival.Finish(c.Label().Range)
+				}
+				if err == nil {
+					err = c.arrival.MendAnnexes(barrier.ValuesInUse)
 				}
 				if r.host.Fail(err); err == nil {
 					r.forget(c)

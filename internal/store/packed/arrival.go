@@ -32,6 +32,7 @@ type Arrival struct {
 	values, waiting appender
 	roots, keys     waitingPairs
 	owner           arrivingOwner
+	spoilt          []memory.Hash // annexes; see older.go
 }
 
 // waitingPairs are in order.
@@ -163,6 +164,9 @@ func (a *Arrival) endOwner() {
 		r.head = a.values.add(heads, func(b []byte) []byte { return codec.Append(b, &o.head) })
 	}
 	r.noteLast(o.recent, a.store.newForms.Load())
+	if r.ofLargeValues() && o.head.hasSharedPages() {
+		a.spoilt = append(a.spoilt, o.place)
+	}
 	if r.setRecent(o.recent, a.values.add); r.bytes() > 0 {
 		a.addPair(&a.roots, layout.Root(o.place), codec.Append(nil, &r))
 	}
@@ -228,6 +232,9 @@ func (a *Arrival) Finish(places wire.Range) error {
 	s := a.store
 	b := s.keys.Batch()
 	b.Delete(layout.Arrival(a.group))
+	if len(a.spoilt) > 0 {
+		b.Delete(layout.Latch())
+	}
 	s.lockAll()
 	defer s.unlockAll()
 	if err := b.Commit(); err != nil {
@@ -279,6 +286,7 @@ func (s *Store) finishArrivals() error {
 		if err = s.ingest(manifests[i]); err == nil {
 			b := s.keys.Batch()
 			b.Delete(keys[i])
+			b.Delete(layout.Latch()) // the state may need MendAnnexes
 			err = b.Commit()
 		}
 	}

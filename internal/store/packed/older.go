@@ -55,7 +55,7 @@ func (h *head) hasSharedPages() bool { return len(h.index.latest)+len(h.index.pa
 type ValuesInUse func(r Reader, owner memory.Hash) (map[uint64]bool, error)
 
 // MendAnnexes follows Open, if the store may have annexes. Unless it is latched, an older binary may have written some.
-// It completes their roots, and deletes the large values whose deletes a fold has since passed over. It returns how many it has found.
+// It completes their roots, and mends their large values. It returns how many it has found.
 func (s *Store) MendAnnexes(inUse ValuesInUse) (found int, err error) {
 	if s.latched.Load() {
 		return 0, nil
@@ -73,7 +73,7 @@ func (s *Store) MendAnnexes(inUse ValuesInUse) (found int, err error) {
 			o.openHead()
 		}
 		if err == nil && o.head.hasSharedPages() {
-			err = s.deleteUnusedValues(LargeValues.beside(o.place), inUse) // which leads back to the owner
+			err = s.mendValues(o.place, inUse)
 		}
 		if incomplete || o.head.hasSharedPages() {
 			found++
@@ -108,22 +108,69 @@ func (s *Store) replaceRoot(place memory.Hash, r *root) error {
 	return b.Commit()
 }
 
-func (s *Store) deleteUnusedValues(owner memory.Hash, inUse ValuesInUse) error {
-	var unused []uint64
+// MendAnnexes follows Finish, since the first release of memory.LinkedRows passes on what an older binary has written.
+func (a *Arrival) MendAnnexes(inUse ValuesInUse) error {
+	for _, annex := range a.spoilt {
+		if err := a.store.mendValues(annex, inUse); err != nil {
+			return err
+		}
+	}
+	if len(a.spoilt) == 0 || !a.store.latched.Swap(false) {
+		return nil
+	}
+	return a.store.Latch() // which Finish has deleted, so that a start would make up for this
+}
+
+// mendValues deletes the large values whose deletes a fold has passed over. It sets anew those that share a
+// page, so that each gets its own: that release, here or at a peer, would drop or keep the page as a whole.
+func (s *Store) mendValues(annex memory.Hash, inUse ValuesInUse) error {
+	owner := LargeValues.beside(annex) // which leads back
+	shared, err := s.valuesThatSharePages(annex)
+	if err != nil {
+		return err
+	}
+	var changed []uint64
 	rows := s.SnapshotOf(owner)
 	used, err := inUse(rows, owner)
-	rows.Rows(Query{Place: LargeValues.beside(owner), From: math.MaxUint64}, func(body Row) bool {
-		if revision := body.Revision &^ uint64(LargeValues); !used[revision] {
-			unused = append(unused, revision)
+	rows.Rows(Query{Place: annex, From: math.MaxUint64}, func(body Row) bool {
+		if revision := body.Revision &^ uint64(LargeValues); !used[revision] || shared[body.Revision] {
+			changed = append(changed, revision)
 		}
 		return true
 	})
-	if err = cmp.Or(rows.Close(), err); err != nil || len(unused) == 0 {
+	values := make([][]byte, len(changed))
+	for i, revision := range changed {
+		if used[revision] {
+			values[i] = LargeValues.Get(rows, owner, revision)
+		}
+	}
+	if err = cmp.Or(rows.Close(), err); err != nil || len(changed) == 0 {
 		return err
 	}
 	b := s.Batch()
-	for _, revision := range unused {
-		LargeValues.Delete(b, owner, revision)
+	for i, revision := range changed {
+		if used[revision] {
+			LargeValues.Set(b, owner, revision, values[i])
+		} else {
+			LargeValues.Delete(b, owner, revision)
+		}
 	}
 	return b.Commit()
+}
+
+func (s *Store) valuesThatSharePages(annex memory.Hash) (map[uint64]bool, error) {
+	keys := s.keys.Snapshot()
+	from := source{store: s, keys: keys, passing: true}
+	o := owner{source: &from, place: annex}
+	o.setRoot(keys.Get(layout.Root(annex)))
+	o.openHead()
+	shared, all := map[uint64]bool{}, shelf{pages: o.head.pages}
+	for i := range all.pages.len() {
+		if page := o.nextPage(&all, i); page.len() > 1 {
+			for row := range page.len() {
+				shared[page.revision(row)] = true
+			}
+		}
+	}
+	return shared, from.end(keys.Close())
 }

@@ -24,9 +24,9 @@ func bodies(annex Annex, revisions ...uint64) run {
 	return runOf(entries)
 }
 
-// newSpoiltYard has what store version 6 makes of an owner's annexes: the large values 1 to 6 in pages of two, and an embedding.
-func newSpoiltYard() *yard {
-	y, values, embeddings := newYard(), LargeValues.beside(places[0]), Embeddings.beside(places[0])
+// loadSpoilt has what store version 6 makes of an owner's annexes: the large values 1 to 6 in pages of two, and an embedding.
+func (y *yard) loadSpoilt() *Arrival {
+	values, embeddings := LargeValues.beside(places[0]), Embeddings.beside(places[0])
 	listed := postingOf(1, uint64(LargeValues)|1)
 	pieces := []piece{
 		{kind: pagePiece, place: values, rows: bodies(LargeValues, 1, 2)},
@@ -36,13 +36,23 @@ func newSpoiltYard() *yard {
 		{kind: recentPiece, place: embeddings, rows: bodies(Embeddings, 1)},
 	}
 	slices.SortStableFunc(pieces, func(a, b piece) int { return a.place.Compare(b.place) })
-	a, b := y.Arrive(1, 1024), y.disk.Batch()
+	a := y.Arrive(1, 1024)
 	for i := range pieces {
 		must(0, a.Write(codec.Append(nil, &pieces[i])))
 	}
 	must(0, a.End())
-	must(0, errors.Join(a.Load(), a.Finish(wire.Everywhere)))
-	for _, place := range []memory.Hash{values, embeddings} {
+	b := y.disk.Batch()
+	a.Accept(b)
+	must(0, errors.Join(b.Commit(), a.Load()))
+	return a
+}
+
+func newSpoiltYard() *yard {
+	y := newYard()
+	must(0, y.loadSpoilt().Finish(wire.Everywhere))
+	b := y.disk.Batch()
+	for _, annex := range annexes {
+		place := annex.beside(places[0])
 		var r root
 		must(0, codec.Decode(b.Get(layout.Root(place)), &r))
 		r.last = 0
@@ -106,6 +116,42 @@ func TestTheAnnexesThatAnOlderBinaryHasWrittenAreMended(t *testing.T) {
 	y.restart()
 	if found := must(y.MendAnnexes(inUse)); found != 0 {
 		t.Errorf("a latched store is searched again")
+	}
+}
+
+func allBut3And5(Reader, memory.Hash) (map[uint64]bool, error) {
+	return map[uint64]bool{1: true, 2: true, 4: true, 6: true}, nil
+}
+
+// The first release of store version 7 would take a neighbour along with a value.
+func TestNoMendedValueSharesItsPage(t *testing.T) {
+	y := newSpoiltYard()
+	must(y.MendAnnexes(func(Reader, memory.Hash) (map[uint64]bool, error) {
+		return map[uint64]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true}, nil
+	}))
+	y.wantValues(t, 2, 3, 4, 5, 6)
+	if shared := must(y.valuesThatSharePages(LargeValues.beside(places[0]))); len(shared) > 0 {
+		t.Errorf("%d values share pages", len(shared))
+	}
+}
+
+func TestSpoiltAnnexesAreMendedWhenTheyArrive(t *testing.T) {
+	for steps := range 3 { // before a crash
+		y := newYard()
+		must(0, y.Latch())
+		a := y.loadSpoilt()
+		if steps > 0 {
+			must(0, a.Finish(wire.Everywhere))
+		}
+		if steps > 1 {
+			must(0, a.MendAnnexes(allBut3And5))
+		}
+		y.restart()
+		if latched := y.latched.Load(); latched != (steps > 1) {
+			t.Errorf("after %d steps the store is latched: %t", steps, latched)
+		}
+		must(y.MendAnnexes(allBut3And5))
+		y.wantValues(t, 2, 4, 6)
 	}
 }
 

@@ -147,7 +147,7 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
 	sizes, err := keys.ListSegments()
 	if err == nil {
-		err = cmp.Or(s.findLatch(), s.finishArrivals())
+		err = cmp.Or(s.finishArrivals(), s.findLatch())
 	}
 	if err == nil {
 		err = s.openOutcomes(int(table))
