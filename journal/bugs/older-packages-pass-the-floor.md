@@ -15,3 +15,4 @@ Such an erase without `close` counts as version 6 too. That binary's other tools
 **Cost.** A program of its own that sends `Lethe-Process` needs a user agent of its own. A proxy that sets the user agent still hides an old package, since nothing else tells it from any other caller.
 
 **Tests.** `test_the_store_floor_fences_just_the_older_packages` and `test_no_released_mcp_closes_its_owner` run each release from the history. The asynchronous clients of versions 1 to 4 need aiohttp, and were run once by hand. `TestAnOldPackageIsKnownByItsHeaders` has their user agent.
+`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` and `test_the_store_floor_fences_every_tool_of_an_old_mcp` show what is left, and are expected to fail.

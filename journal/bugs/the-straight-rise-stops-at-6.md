@@ -12,4 +12,4 @@ a command applies its reports before its calls, and the first report of an upgra
 
 **Cost.** An operator who goes back to the old binary must begin that raise again.
 
-**Test.** `TestAnUpgradeGoesPastALowerRaiseThatDrains`.
+**Tests.** `TestAnUpgradeGoesPastALowerRaiseThatDrains`. `test_the_straight_rise_goes_past_a_raise_that_is_fencing` is expected to fail.

@@ -1,4 +1,4 @@
-"""What the packages and binaries of older releases can do to a cluster at store floor 7."""
+"""What the packages and binaries of older releases can do to a cluster of this build."""
 
 import http.client
 import http.server
@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import ENV, ROOT, Cluster, binary, end, record
-from verdict import promise
+from harness import ENV, ROOT, Cluster, binary, end, record, until, within
+from verdict import open_bug, promise
 
 OLD_VERSIONS = [1, 2, 3, 4, 5, 6]
 
@@ -46,13 +46,15 @@ def unpack_packages(version: int) -> Path:
     return sources / "sdk"
 
 
-def proxy_to(c: Cluster) -> str:
+def proxy_to(c: Cluster, user_agent: str = "") -> str:
     """Adds the headers that proxies do."""
 
     class Proxy(http.server.BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers["Content-Length"]))
             added = {"Accept": "*/*", "Accept-Encoding": "gzip", "Connection": "close", "X-Forwarded-For": "10.0.0.1"}
+            if user_agent:
+                added["User-Agent"] = user_agent
             kept = {name.title(): value for name, value in self.headers.items()}
             gateway = http.client.HTTPConnection("127.0.0.1", c.port)
             gateway.request("POST", self.path, body, kept | added)
@@ -88,7 +90,16 @@ def test_the_store_floor_fences_just_the_older_packages(version: int) -> None:
         promise(got == [want, want], f"the packages of version {version} got {got} from {url}")
 
 
-def forget_all(c: Cluster, version: int) -> str:
+@open_bug
+def test_a_proxy_that_sets_the_user_agent_hides_no_old_package() -> None:
+    c = Cluster()
+    c.put("ana", "note", "private")
+    got = gets(unpack_packages(6), proxy_to(c, user_agent="edge-proxy"))
+    assert set(got) <= {"BelowFloorError", "private"}
+    promise("private" not in got, f"the packages of version 6 got {got}")
+
+
+def call_tool(c: Cluster, version: int, tool: str) -> str:
     command = [binary(version), "mcp", "--owner=ana", "--forget-all", f"--endpoint={c.url}"]
     hello = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
     with subprocess.Popen(command, env=ENV, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as mcp:
@@ -97,7 +108,7 @@ def forget_all(c: Cluster, version: int) -> str:
         for message in (
             {"id": 1, "method": "initialize", "params": hello},
             {"method": "notifications/initialized"},
-            {"id": 2, "method": "tools/call", "params": {"name": "forget_all_memories", "arguments": {}}},
+            {"id": 2, "method": "tools/call", "params": {"name": tool, "arguments": {}}},
         ):
             print(json.dumps({"jsonrpc": "2.0", **message}), file=mcp.stdin, flush=True)
             if "id" in message:
@@ -109,7 +120,7 @@ def test_no_released_mcp_closes_its_owner() -> None:
     c = Cluster()
     for version in *OLD_VERSIONS, 7:
         c.put("ana", "note")
-        answer = forget_all(c, version)
+        answer = call_tool(c, version, "forget_all_memories")
         forgotten = c.get("ana", "note") is None
         promise(forgotten == (version == 7), f"version {version} answers {answer}")
         assert forgotten or "install version 0.7" in answer
@@ -118,6 +129,33 @@ def test_no_released_mcp_closes_its_owner() -> None:
     c.binary = binary(7)
     c.cli("erase", "--owner=ana", "--all")
     assert c.insist("/v1/memories/put", {"owner": "ana", **record("note")}).code == "owner_closed"
+
+
+@open_bug
+def test_the_store_floor_fences_every_tool_of_an_old_mcp() -> None:
+    c = Cluster()
+    c.put("ana", "note", {"text": "private"})
+    assert "private" in call_tool(c, 7, "list_memories")
+    promise("private" not in call_tool(c, 6, "list_memories"), "the mcp of version 6 is served")
+
+
+@open_bug
+def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
+    c, target = Cluster(version=5), Path("target").absolute()
+    c.cli("backup", target)
+    c.upgrade(6)
+    away = target.rename("away")
+    target.touch()  # so the raise cannot end
+    until(lambda: c.attempt("/v1/admin/floor/raise", {"fleet": "store", "version": 6}).code == "ok")
+    until(lambda: c.admin("floor/get", fleet="store")["state"] == "fencing")
+    c.stop()
+
+    target.unlink()
+    away.rename(target)
+    c.binary = binary()
+    c.start()
+    until(lambda: c.admin("floor/get", fleet="store")["floor"] > 5)
+    promise(within(10, lambda: c.admin("floor/get", fleet="store")["floor"] == 7), "the floor stays at 6")
 
 
 def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
