@@ -119,3 +119,16 @@ func TestABatchsOwnPutsCountTowardsItsProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEraseOfAStoredKeyIsHeldAgainstNoPut(t *testing.T) {
+	o, notes := rulestest.New(t, 1), memory.NewNamespace("users", "ana", "notes")
+	erases := erasesIn(notes, 500)
+	for _, erase := range erases {
+		o.Add(memory.Name{Owner: "ana", Namespace: notes, Key: erase.Key}, time.Hour)
+	}
+	sources := slices.Repeat([]memory.Source{{Key: strings.Repeat("s", 72)}}, 16)
+	summaries := slices.Repeat([]wire.Op{{Kind: wire.Put, Namespace: notes, Key: "summary", Sources: sources}}, 500)
+	if code, _, _ := prove(t, o, append(summaries, erases...)...); code != "" {
+		t.Errorf("a batch that replaces 500 memories by derived ones got %q", code)
+	}
+}

@@ -134,8 +134,11 @@ type doubt struct {
 }
 
 func (d *doubt) settle(o *barrier.Owner, budget *budget, blind bool) (settled bool, _ *memory.Error) {
-	// One lookup spares each erase of a saver's prune the search of its thread.
+	// A put to its thread, or else one lookup, spares each erase of a saver's batch the search of that thread.
 	if d.against.isLookup && !d.stands && d.cleared == nil {
+		if found, done := d.unless.nextPut(o, budget); found != nil || !done {
+			return done, nil
+		}
 		if found, done := d.against.next(o, budget); found == nil {
 			return done, nil
 		}
@@ -188,7 +191,18 @@ func (s *rowSearch) next(o *barrier.Owner, budget *budget) (found record, done b
 	if s.fits == nil {
 		return nil, true
 	}
-	for ; len(s.puts) > 0 && !s.inner; s.puts = s.puts[1:] {
+	first, second := s.nextPut, s.nextRow
+	if s.isLookup { // which mostly finds its row, and then spares each erase a pass over all puts
+		first, second = second, first
+	}
+	if found, done = first(o, budget); found != nil || !done {
+		return found, done
+	}
+	return second(o, budget)
+}
+
+func (s *rowSearch) nextPut(_ *barrier.Owner, budget *budget) (found record, done bool) {
+	for ; len(s.puts) > 0 && s.fits != nil && !s.inner; s.puts = s.puts[1:] {
 		if budget.sliceIsOver() {
 			return nil, false
 		}
@@ -196,6 +210,10 @@ func (s *rowSearch) next(o *barrier.Owner, budget *budget) (found record, done b
 			return s.puts[0], true
 		}
 	}
+	return nil, true
+}
+
+func (s *rowSearch) nextRow(o *barrier.Owner, budget *budget) (found record, done bool) {
 	for ; len(s.among) > 0; s.among, s.from = s.among[1:], 0 {
 		for row := range s.among[0](o, cmp.Or(s.from, barrier.Newest)) {
 			if budget.sliceIsOver() {

@@ -89,7 +89,7 @@ func (s prover) doubtWildcard(p *Proof, op *wire.Op) []doubt {
 	fits := asPattern(req, op)
 	everFit := func(live memory.Name) bool { return slices.ContainsFunc(s.names().Aliases(live), fits) }
 	d := doubt{against: rowSearch{among: []rows{storedUnder(barrier.Anywhere)}, fits: func(r record) bool { return slices.ContainsFunc(r, everFit) }}}
-	d.against.patterns = len(op.Namespace.Labels()) + 1
+	d.against.patterns = (len(op.Namespace.Labels()) + 1) * (1 + len(s.rules.Renames)) // each re-key may have left an alias
 	if d.unless = s.searchCovered(op.Namespace, s.eraOf(req, op.Namespace)); op.Kind == wire.EraseKey {
 		current, _ := s.names().Resolve(req.NameOf(op))
 		d.unless = s.searchReached(current)
