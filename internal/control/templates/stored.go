@@ -46,6 +46,22 @@ func Misses(list List, owner string, stored []string) bool {
 	return len(parts) == 1 || unescaped(strings.Join(parts, joint)) != unescaped(owner)
 }
 
+// Scopes returns namespaces under which lies all that the list could miss. The root stands for anywhere.
+func Scopes(list List) (scopes [][]string) {
+	if list.Saver {
+		return [][]string{{memory.Conversations}}
+	}
+	for _, t := range parseAll(list.Templates) {
+		var scope []string
+		if t.labels[0] != open {
+			scope = t.labels[:1]
+		}
+		scopes = append(scopes, scope)
+	}
+	slices.SortFunc(scopes, slices.Compare)
+	return slices.CompactFunc(scopes, slices.Equal)
+}
+
 // unescaped undoes what a thread's id writes for a label's own slash.
 func unescaped(name string) string { return strings.ReplaceAll(name, "{slash}", "/") }
 

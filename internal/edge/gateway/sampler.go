@@ -72,7 +72,7 @@ func (s sampler) owners(ctx context.Context) ([]string, error) {
 func (s sampler) checkOwner(ctx, scans context.Context, list templates.List, owner string) error {
 	namespaces, err := s.firstNamespaces(scans, list, owner)
 	if err != nil && scans.Err() != nil || errors.Is(err, memory.Unavailable) {
-		namespaces, err = s.newestNamespaces(ctx, owner)
+		namespaces, err = s.newestNamespaces(ctx, list, owner)
 	}
 	if errors.Is(err, memory.Unavailable) {
 		return err
@@ -95,11 +95,17 @@ func (s sampler) firstNamespaces(ctx context.Context, list templates.List, owner
 	return page.Namespaces, err
 }
 
-// newestNamespaces costs the same for an owner of any size.
-func (s sampler) newestNamespaces(ctx context.Context, owner string) (namespaces [][]string, _ error) {
-	page, err := s.client.List(ctx, client.ListRequest{Owner: owner, Limit: sampledMemories})
-	for i := range page.Memories {
-		namespaces = append(namespaces, page.Memories[i].Namespace)
+// newestNamespaces costs the same for an owner of any size. It looks only where the list could miss
+// something, since the newest of all are mostly of another kind, as a thread's are beside a store's items.
+func (s sampler) newestNamespaces(ctx context.Context, list templates.List, owner string) (namespaces [][]string, _ error) {
+	for _, scope := range templates.Scopes(list) {
+		page, err := s.client.List(ctx, client.ListRequest{Owner: owner, Namespace: scope, Limit: sampledMemories})
+		if errors.Is(err, memory.Unavailable) {
+			return nil, err
+		}
+		for i := range page.Memories {
+			namespaces = append(namespaces, page.Memories[i].Namespace)
+		}
 	}
-	return namespaces, err
+	return namespaces, nil
 }
