@@ -35,6 +35,14 @@ func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gaps {
 	return nil
 }
 
+func (gs gaps) ofAll(now time.Duration) map[memory.Hash]barrier.Gaps {
+	all := make(map[memory.Hash]barrier.Gaps, len(gs))
+	for place := range gs {
+		all[place] = gs.of(place, now)
+	}
+	return all
+}
+
 // mayCrossGap reports whether a read wants hints, which it gets only with a snapshot. It needs the read lock.
 func (s *Shard) mayCrossGap(t *try) bool {
 	return s.gaps.of(t.grant.Place(), t.Arrived) != nil && (len(t.Ops) > 1 || t.Ops[0].Kind != wire.Get)
@@ -42,6 +50,9 @@ func (s *Shard) mayCrossGap(t *try) bool {
 
 // hint returns a reader, yet without its store, that skips the owner's gaps. It needs the read lock.
 func (s *Shard) hint(t *try) *barrier.HintedReader {
+	if t.Ops[0].Kind == wire.ListOwners { // a page that has lapsed over one owner's dead rows is quick the next time
+		return &barrier.HintedReader{OfAll: s.gaps.ofAll(t.Arrived)}
+	}
 	place := t.grant.Place()
 	return &barrier.HintedReader{Place: place, Known: s.gaps.of(place, t.Arrived)}
 }

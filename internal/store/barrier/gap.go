@@ -57,16 +57,25 @@ type HintedReader struct {
 	Place memory.Hash
 	// Known are skipped. They must have been found in this state or an earlier one.
 	Known Gaps
+	// OfAll is Known for a read of many owners, and nil for any other. Place then says whose gap was Found.
+	OfAll map[memory.Hash]Gaps
 	// Found is the gap that would have spared one of the scans the most, and Gain how many rows.
 	Found Gap
 	Gain  uint64
 }
 
 func (o *Owner) hints() *HintedReader {
-	if g, ok := o.reader.(*HintedReader); ok && g.Place == o.place {
+	if g, ok := o.reader.(*HintedReader); ok && (g.Place == o.place || g.OfAll != nil) {
 		return g
 	}
 	return nil
+}
+
+func (g *HintedReader) knownOf(o *Owner) Gaps {
+	if g.OfAll != nil {
+		return g.OfAll[o.place]
+	}
+	return g.Known
 }
 
 // A crossing is one scan with hints.
@@ -104,7 +113,7 @@ func (o *Owner) keyedWorthJudging(from, above uint64) iter.Seq[*Row] {
 }
 
 func (c *crossing) run(from, above uint64, yield func(*Row) bool) (more bool) {
-	c.known = c.Known.costliest(c.owner, c.scope)
+	c.known = c.knownOf(c.owner).costliest(c.owner, c.scope)
 	in := Gap{Top: min(from, c.owner.state.Revision)}
 	judge := func(row *Row) bool {
 		if _, fate := c.owner.Judge(row); fate == Alive {
@@ -139,6 +148,6 @@ func (c *crossing) passed(gap Gap, above uint64) {
 		for _, ns := range c.scope {
 			gap.under = append(gap.under, ns.Clone())
 		}
-		c.Found, c.Gain = gap, gap.Cost-c.known.Cost
+		c.Place, c.Found, c.Gain = c.owner.place, gap, gap.Cost-c.known.Cost
 	}
 }

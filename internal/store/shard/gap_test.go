@@ -3,6 +3,7 @@ package shard_test
 import (
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
@@ -52,5 +53,35 @@ func TestAGapHidesNoRowThatARekeyMovesIntoIt(t *testing.T) {
 			t.Errorf("%s its move, a list that knows of %d gaps shows %d records", when, len(known), shown)
 		}
 		b.finish()
+	}
+}
+
+func TestAListOfOwnersCrossesDeadRowsOnce(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("notes/k", "{}", forever))
+	b.fill("bob", "notes", 500, forever)
+	for _, owner := range []string{"ada", "cat"} {
+		b.fill(owner, "chat", 500, forever)
+		b.ok(owner, eraseNamespace("chat"))
+	}
+	known := map[memory.Hash]barrier.Gaps{}
+	listOwners := func() (shown, read int) {
+		b.view(func(s packed.Reader) {
+			hinted := &barrier.HintedReader{Reader: countingReader{s, func(int) { read++ }}, OfAll: known}
+			resp, _, _ := readFrom(b.state, hinted, b.request("", wire.Op{Kind: wire.ListOwners, Limit: 10}), 0, nil)
+			if shown = resp.Results[0].Records.Len(); hinted.Gain > 0 {
+				known[hinted.Place] = known[hinted.Place].With(hinted.Found)
+			}
+		})
+		return shown, read
+	}
+	_, first := listOwners()
+	listOwners() // each learns of one owner's gap
+	if shown, read := listOwners(); shown != 2 || first < 1000 || read > 20 {
+		t.Errorf("after a list that read %d rows, the third reads %d and shows %d owners", first, read, shown)
+	}
+	b.ok("cat", put("chat/k", "{}", forever))
+	if shown, _ := listOwners(); shown != 3 {
+		t.Errorf("a list shows %d owners after a write above a gap", shown)
 	}
 }
