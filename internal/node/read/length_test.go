@@ -84,7 +84,8 @@ func TestAHugeReadEndsWhenNobodyWaitsForIt(t *testing.T) {
 		for p.spend(1<<20) && m.now < time.Hour {
 			m.now += time.Millisecond
 		}
-		if p.refusal != errTooLong || m.now.Round(time.Second) != longestRead {
+		const clientsWait = time.Minute // and would then report that the cluster is unavailable
+		if p.refusal != errTooLong || m.now.Round(time.Second) != longestRead || m.now >= clientsWait {
 			t.Errorf("the read went on for %s", m.now)
 		}
 	})

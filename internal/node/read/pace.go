@@ -29,8 +29,8 @@ const (
 // next turn is twice as long, so one that can end does.
 const firstTurn = 2 * time.Second
 
-// longestRead is as long as a session waits for a scan by default.
-const longestRead = time.Minute
+// longestRead is less than the minute that clients wait for a scan by default, so that they get errTooLong.
+const longestRead = 55 * time.Second
 
 // RoomPatience is how long touches and renewals wait for the room that a snapshot holds.
 const RoomPatience = 2 * time.Second
