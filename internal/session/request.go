@@ -125,7 +125,7 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 
 // scans reports whether the operation may have to look at all of an owner's rows.
 func scans(op wire.Op) bool {
-	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil)
+	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil || op.Offset > 0)
 }
 
 // checkSize refuses what a node could not even read, and a value past its limit, which is slow enough

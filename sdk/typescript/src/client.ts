@@ -147,7 +147,7 @@ export class Lethe {
       erases: operations.some((op) => op.erase),
       writes: operations.some((op) => op.put ?? op.touch ?? op.check ?? op.erase),
       renews: operations.some((op) => (op.get ?? op.list ?? op.search)?.refresh_ttl),
-      scans: operations.some((op) => op.search ?? op.list?.filter ?? op.list?.order),
+      scans: operations.some((op) => op.search ?? op.list?.filter ?? op.list?.order ?? op.list?.offset),
     });
     const failure = results.find((result) => result instanceof LetheError);
     if (!failure) return results as never;
@@ -260,8 +260,8 @@ export class Lethe {
       return rejection(error);
     }
     const renews = !!body.refresh_ttl;
-    const scans = verb === "search" || !!(body.filter ?? body.order);
-    const small = !body.offset && !body.with_embeddings && records > 0 && records < MAX_RECORDS;
+    const scans = verb === "search" || !!(body.filter ?? body.order ?? body.offset);
+    const small = !body.with_embeddings && records > 0 && records < MAX_RECORDS;
     const quick = !scans && !renews && small && typeof body.owner === "string";
     const kind = { reads: true, renews, scans, quick: quick ? { verb, body, records } : undefined };
     return this.#session.call(READ_PATHS[verb], body, decode, kind, options);

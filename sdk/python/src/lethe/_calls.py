@@ -29,7 +29,8 @@ def _options(
         if isinstance(op, _READS):
             options.reads = True
             options.renews |= bool(op.refresh_ttl)
-            options.scans |= bool(op.filter or op.order) if isinstance(op, List) else isinstance(op, Search)
+            may_pass_rows = isinstance(op, List) and (op.filter or op.order or op.offset)
+            options.scans |= bool(may_pass_rows) or isinstance(op, Search)
         else:
             options.writes = True
             options.erases |= isinstance(op, EraseKey)
@@ -94,7 +95,7 @@ def single(
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
     body, options = op.body(), _options((op,), valid_for, idempotency_key, unhurried)
     body["owner"] = owner
-    slow = options.writes or options.scans or options.renews or body.get("offset") or body.get("with_embeddings")
+    slow = options.writes or options.scans or options.renews or body.get("with_embeddings")
     if not slow and isinstance(owner, str):
         records = body.get("limit", 1)
         if isinstance(records, int) and 0 < records < MAX_RECORDS:
