@@ -319,14 +319,19 @@ func TestCandidateThatHasBecomeTheLearnerIsNotElected(t *testing.T) {
 
 // That one would hand the group back, before the move could take a step.
 func TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving(t *testing.T) {
-	g := newGroup(t)
-	g.order(4, 2, 3)
-	for _, id := range []wire.NodeID{2, 3} {
-		g.members[id].Sturdier = func(id wire.NodeID) bool { return id == 1 }
-	}
-	term := g.members[1].Term()
-	if g.finish(); g.members[2].Term() > term+1 {
-		t.Errorf("the move has taken %d elections", g.members[2].Term()-term)
+	// Only in an odd roster does a new leader wait before its step.
+	for _, from := range [][]wire.NodeID{voters, {1, 2, 3, 4, 5}} {
+		g := newGroup(t)
+		g.order(from...)
+		g.finish()
+		g.order(4, 2, 3)
+		for _, id := range []wire.NodeID{2, 3} {
+			g.members[id].Sturdier = func(id wire.NodeID) bool { return id == 1 }
+		}
+		term := g.members[1].Term()
+		if g.finish(); g.members[2].Term() > term+1 {
+			t.Errorf("the move from nodes %v has taken %d elections", from, g.members[2].Term()-term)
+		}
 	}
 }
 
