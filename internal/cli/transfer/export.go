@@ -31,6 +31,7 @@ type Exporter struct {
 	layout       memory.Hash // that its pages have had
 	ownerID      memory.Hash // that this owner's pages have had
 	gotAgain     bool        // a line of this owner's has been made or left out by a get, which tells no layout
+	torn         bool        // as at mostTears
 }
 
 var errOldCluster = errors.New("the cluster is below store floor 3; upgrade it, or export with its own lethe binary")

@@ -47,6 +47,7 @@ type exportPage struct {
 	bytes      int // of the reply
 	layout     memory.Hash
 	ownerID    memory.Hash
+	epoch      uint64
 	validUntil time.Duration
 }
 
@@ -94,7 +95,8 @@ func (e *Exporter) read(ctx context.Context, s stretch, prepare func(*listing) (
 			case len(page.Memories) == 0 && page.Cursor != nil:
 				return errEmptyPage
 			}
-			out.listed, out.bytes, out.layout, out.ownerID = len(page.Memories), len(reply), page.Layout, page.OwnerID
+			out.listed, out.bytes = len(page.Memories), len(reply)
+			out.layout, out.ownerID, out.epoch = page.Layout, page.OwnerID, page.Epoch
 			out.older, out.lines = prepare(&page)
 			return nil
 		}
@@ -112,6 +114,11 @@ func (m *listed) sighting(ownerID memory.Hash, epoch uint64) remote.Sighting {
 	return s
 }
 
+// inThread counts a conversation's pruned records too, which have left their thread.
+func (m *listed) inThread() bool {
+	return m.ExpiresWith != nil || len(m.Namespace) > 0 && m.Namespace[0] == memory.Conversations
+}
+
 func (e *Exporter) lineOf(m *listed, ownerID memory.Hash, epoch uint64) line {
 	const otherFields = 640 // bytes, as a rule
 	seen := m.sighting(ownerID, epoch)
@@ -119,5 +126,5 @@ func (e *Exporter) lineOf(m *listed, ownerID memory.Hash, epoch uint64) line {
 	if e.Escape != nil {
 		text = []byte(e.Escape(string(text)))
 	}
-	return line{Sighting: seen, text: text}
+	return line{Sighting: seen, text: text, inThread: m.inThread()}
 }

@@ -15,6 +15,8 @@ type line struct {
 	remote.Sighting
 	text  []byte // what is left to write; nil until the memory has been got
 	begun bool
+
+	inThread bool
 }
 
 // renewBytes is how much is got again at once.
@@ -81,6 +83,8 @@ func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, val
 	for i, again := range now {
 		was := lines[i]
 		stands := again.Stands && was.text != nil && (was.begun || !again.Outdated)
+		changed := again.Memory == nil || again.Memory.Revision != was.Revision
+		e.torn = e.torn || was.inThread && changed && !stands
 		switch e.gotAgain = e.gotAgain || !stands; {
 		case stands:
 			renewed = append(renewed, was)

@@ -58,7 +58,6 @@ def test_a_restore_to_before_a_prune_goes_by_the_threads_deadline(tmp_path, at_t
         assert said_in(new) == left
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, NotFoundError), reason="it misses the checkpoint that is kept")
 def test_an_export_beside_a_prune_has_the_conversation(tmp_path):
     with dev(tmp_path / "old", *ONE) as old, saver_on(old.endpoints[0]) as saver:
         saver.client.batch("ana", [Put(["notes"], str(n), "x" * 1000, ttl=600) for n in range(150)])  # to fill the pipe
