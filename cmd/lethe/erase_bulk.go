@@ -11,12 +11,14 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/cli/transfer"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A bulkErase makes one erase for many owners, and prints a line for each. It takes each
@@ -60,15 +62,48 @@ func (b *bulkErase) withoutReceipt(owners []string) (left []string) {
 	return left
 }
 
-// erase works on many owners at once, and begins no more after a failure.
+// checkReference looks at all owners first, since each one's entry in the feed would show a name that is in it.
+func (b *bulkErase) checkReference(owners []string) error {
+	for _, owner := range owners {
+		if refusal := wire.CheckReference(b.each.Reference, owner); refusal != nil {
+			return fmt.Errorf("%w. That was for %+q. Nothing was erased", refusal, owner)
+		}
+	}
+	return nil
+}
+
+// holdSignals keeps a second Ctrl-C, a closed terminal and a reader that has gone from ending the process
+// before it has named the owners who are left. The first two end the context.
+func holdSignals(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	held := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		held = append(held, syscall.SIGHUP)
+	}
+	return signal.NotifyContext(ctx, held...)
+}
+
+// erase works on many owners at once, and begins no more after a failure or an interruption.
+// Those that are under way get time for their receipts, or they would have to be erased again.
 func (b *bulkErase) erase(ctx context.Context, owners []string) error {
-	const atOnce = 128
-	signal.Ignore(syscall.SIGPIPE) // if the reader has gone, the owners who are left must still be named
+	const atOnce, grace = 128, 5 * time.Second
+	ctx, release := holdSignals(ctx)
+	defer release()
+	underWay, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	context.AfterFunc(ctx, func() {
+		time.AfterFunc(grace, giveUp)
+		time.AfterFunc(2*grace, release) // its output may be blocked
+	})
+
 	for some := range slices.Chunk(b.withoutReceipt(owners), atOnce) {
+		if ctx.Err() != nil {
+			return b.stoppedAt(errors.New("an interruption"), b.withoutReceipt(owners))
+		}
 		results := make([]ownerErase, len(some))
 		var running sync.WaitGroup
 		for i, owner := range some {
-			running.Go(func() { results[i] = b.eraseOne(ctx, owner) })
+			running.Go(func() { results[i] = b.eraseOne(underWay, owner) })
 		}
 		running.Wait()
 		var failure error

@@ -28,10 +28,8 @@ func (c *EraseCmd) eraseListed(ctx context.Context, bulk *bulkErase) error {
 	if len(owners) == 0 {
 		return errors.New("the list is empty, which leaves nobody to erase")
 	}
-	for _, owner := range owners {
-		if refusal := wire.CheckReference(c.Reference, owner); refusal != nil {
-			return fmt.Errorf("%w. That was for %+q. Nothing was erased", refusal, owner)
-		}
+	if err := bulk.checkReference(owners); err != nil {
+		return err
 	}
 	if c.DryRun {
 		return bulk.preview(owners)
@@ -58,9 +56,14 @@ func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 		return err
 	case len(owners) == 0:
 		return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling, and that no re-key has renamed them", prefix)
-	case c.DryRun:
+	}
+	if err := bulk.checkReference(owners); err != nil {
+		return err
+	}
+	if c.DryRun {
 		return bulk.preview(owners)
-	case c.KeepOpen: // what is saved from here on is meant to stay
+	}
+	if c.KeepOpen { // what is saved from here on is meant to stay
 		defer bulk.sumUp()
 		return bulk.erase(ctx, owners)
 	}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func TestASignalLeavesNoErasedOwnerWithoutAReceipt(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []string{"INT", "TERM", "HUP"} {
+		t.Run(signal, func(t *testing.T) {
+			t.Parallel()
+			term := newTerminal(t)
+			twice := "kill -" + signal + " $(cat pid) && sleep 0.2 && kill -" + signal + " $(cat pid) && sleep 0.2"
+			erase := "lethe erase --all --keep-open --reference T-1 --owners "
+			term.expect(0, "seq -f a:%g 200 > owners")
+			term.expect(1, "echo $$ > pid; exec "+erase+"owners"+term.interposed(api.PathErase, 100, twice), "Erased 128 owners", "72 owners have no receipt. ")
+			term.expect(0, erase+"owners-left-*", "Erased 72 owners")
+			term.expect(0, "lethe erasures | grep -c T-1 | grep -x 200")
+		})
+	}
+}
+
+func TestATenantsReferenceNamesNoneOfItsOwners(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, "for o in acme:ana acme:bo; do lethe put -o $o -k k --ttl 1d --text tea; done")
+	term.expect(1, "lethe erase --all --owner-prefix acme: --reference 'asked by acme:bo'", "owner's name", "Nothing was erased")
+	term.expect(0, "lethe export", "2 memories")
+}
