@@ -8,6 +8,8 @@
 
 **Fix.** `lethe import` reads back each unchanged line that names a model, and refuses it if the memory has another. To save the edit would change an entry's effect, which needs a new store floor.
 
-**Cost.** A repeated import reads those memories once more. A key that may not read, and a caller of the HTTP API or of the Go client, still get `unchanged`.
+**Cost.** A repeated import reads those memories once more. In one run each, 30,000 small lines took 1.6 s for 0.9 s, and 3,000 with 1,536 dimensions 1.7 s for 0.7 s.
+
+**Still open** for a key that may not read, and for callers of the HTTP API or the Go client: `TestAProgramsImportDoesNotSkipAChangedModelInSilence`. Their import is atomic, so it cannot be refused once its other lines are saved.
 
 **Test.** `TestAnImportDoesNotSkipAChangedModelInSilence` in `cmd/lethe`.

@@ -8,6 +8,8 @@
 
 **Fix.** The file `home` keeps the paths of the originals. While a store of the same name is at one, the node claims no purge, and its log says why. It looks once a second, off the loop.
 
-**Cost.** Receipts wait until the original is deleted. An original that is renamed, unmounted or on another machine is not seen, nor is one whose copy first started on an earlier release.
+**Cost.** Receipts wait until the original is deleted.
+
+**Still open** for an original that is renamed, unmounted or on another machine, or whose copy first started on an earlier release: `TestNoReceiptSaysPurgedBesideAnOriginalThatWasRenamed`. From its path, the node cannot tell such an original from a deleted one. Only an operator's word could, as for a former disk.
 
 **Test.** `TestNoReceiptSaysPurgedWhileTheOriginalOfACopyIsThere` in `internal/io/server`.
