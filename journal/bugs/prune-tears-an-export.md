@@ -6,7 +6,7 @@
 
 **Cause.** The export gets lapsed lines again by name. So it wrote the emptied records, and lacked the new checkpoint that had made them spare.
 
-**Fix.** If a thread's line has changed or gone since the last page from the head, the export goes down from the head once more. After eight such rounds it fails.
+**Fix.** If a thread's line has changed or gone since the last page from the head, the export goes down from the head once more. After four such rounds it fails.
 Rounds alone cannot end while writers are faster than the reader. So the plain walk that then finds the rest keeps up to 32 MB of the threads' text, and writes them as they were at its first page. Those lines are still checked before they are written.
 
 **Cost.** An export fails if a thread's changes and erases of its owner both outrun the reader throughout. Other memories are exported as before.

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"strconv"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 )
 
@@ -25,13 +25,14 @@ func (c *chat) record(turn int, value string) client.Operation {
 	return client.PutRequest{Namespace: thread, ExpiresWith: thread, Key: strconv.Itoa(turn), Value: []byte(value), Lifetime: client.Lifetime{TTL: time.Hour}}
 }
 
-// prune saves the state anew and empties its former record, and then adds some notes.
-func (c *chat) prune(notes int) {
-	c.turns++
-	writes := []client.Operation{c.record(c.turns-1, `"empty"`), c.record(c.turns, `"state"`)}
-	for range notes {
-		writes = append(writes, client.PutRequest{Key: rand.Text(), Value: []byte("{}"), Lifetime: client.Lifetime{UntilErased: true}})
+// prune rewrites more than a page of notes, saves the state anew and empties its former record.
+func (c *chat) prune() {
+	var writes []client.Operation
+	for i := range exportPageSize + 50 {
+		writes = append(writes, client.PutRequest{Key: "note " + strconv.Itoa(i), Value: []byte("{}"), Lifetime: client.Lifetime{UntilErased: true}})
 	}
+	c.turns++
+	writes = append(writes, c.record(c.turns, `"state"`), c.record(c.turns-1, `"empty"`))
 	c.must(c.Batch(c.t.Context(), "ana", writes))
 }
 
@@ -54,9 +55,9 @@ func (c *chat) export(meanwhile func()) (hasState bool, _ error) {
 
 func TestAnExportThatPrunesOutrunHasTheThread(t *testing.T) {
 	t.Parallel()
-	c := &chat{site: newSite(t)}
-	c.prune(2 * exportPageSize)
-	if hasState, err := c.export(func() { c.prune(exportPageSize + 50) }); err != nil || !hasState {
+	c := &chat{site: newSiteWith(t, dev.Config{Nodes: 1, Shards: 1})}
+	c.prune()
+	if hasState, err := c.export(c.prune); err != nil || !hasState {
 		t.Fatalf("it has the state: %v, and ended with %v", hasState, err)
 	}
 }
@@ -64,10 +65,10 @@ func TestAnExportThatPrunesOutrunHasTheThread(t *testing.T) {
 // After an erase, no line may show a value that has since been replaced.
 func TestAnExportFailsIfPrunesAndErasesAlwaysOutrunIt(t *testing.T) {
 	t.Parallel()
-	c := &chat{site: newSite(t)}
-	c.prune(2 * exportPageSize)
+	c := &chat{site: newSiteWith(t, dev.Config{Nodes: 1, Shards: 1})}
+	c.prune()
 	hasState, err := c.export(func() {
-		c.prune(exportPageSize + 10)
+		c.prune()
 		c.must(c.EraseKey(t.Context(), client.EraseKeyRequest{Owner: "ana", Key: "other"}))
 	})
 	if !errors.Is(err, errTorn) {

@@ -46,8 +46,9 @@ func (e *Exporter) finish(ctx context.Context, page exportPage) error {
 
 // A prune or a compaction saves a thread's new state, and then empties or erases the records that it replaces. A file
 // that shows the second step must have the first. So if a thread's line turns out to have changed since the last page
-// from the head was read, the export is torn, and goes down once more. mostTears is how often it does that.
-const mostTears = 8
+// from the head was read, the export is torn, and goes down once more. mostTears is how often it does that. It is small,
+// since each round is longer than the last if writers are faster than the reader.
+const mostTears = 4
 
 var errTorn = errors.New("a thread changes faster than the export is read, and might be incomplete in it; export anew, into a file")
 
