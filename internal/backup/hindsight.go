@@ -25,8 +25,16 @@ type fate struct {
 // A lifetime is the last move of a shared one, and what came between that and the change in hand.
 type lifetime struct {
 	barrier.LifetimeMove
-	anew   bool    // it has ended, and begun again
-	pauses []pause // in which a policy may have run out
+	anewAt memory.Time // when it last began without earlier rows, or zero
+	pauses []pause     // in which a policy may have run out
+}
+
+// lastEnd is no earlier than its last end up to a time, or zero if it has had none.
+func (l *lifetime) lastEnd(until memory.Time) memory.Time {
+	if l.Deadline <= until {
+		return l.Deadline
+	}
+	return max(l.anewAt-1, 0)
 }
 
 // A pause is the time between two renewals of a thread. The second revives nothing that a policy hid in it.
@@ -62,8 +70,8 @@ func (later *hindsight) moveLifetime(ch *change, h *history) {
 	}
 	switch shared, from := later.lifetimes[ch.move.Scope], ch.move.Previous; {
 	case from == 0:
-		shared.anew = true
-	case !shared.anew && h.hasCapWithin(ch.time.Sub(from)):
+		shared.anewAt = max(shared.anewAt, ch.time)
+	case shared.anewAt == 0 && h.hasCapWithin(ch.time.Sub(from)):
 		shared.pauses = append(shared.pauses, pause{from, ch.time})
 	}
 }
@@ -82,7 +90,7 @@ func (later *hindsight) fateOf(record *barrier.Carried, h *history) (_ fate, ali
 	}
 	switch shared := later.lifetimes[h.chapters[0].rules.LifetimeScope(h.place, *record.ExpiresWith)]; {
 	case shared == nil:
-	case shared.anew:
+	case shared.anewAt != 0:
 		f.ExpiresAt = f.UpdatedAt
 	default:
 		f.ExpiresAt, f.Renewal, f.pauses = shared.Deadline, shared.Renewal, shared.pauses

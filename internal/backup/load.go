@@ -272,7 +272,11 @@ func (l *Loader) takeChange(p *partReader, ch *change) (err error) {
 	if ch.kind != itemAdded {
 		o.later.take(ch, o.history)
 	} else if l.admit(o, it, ch.time, &o.tally) {
+		o.keepWords(it)
 		l.sorter.add(it)
+		if word, needed := o.evidenceBeside(it, ch.time); needed {
+			l.sorter.add(&word)
+		}
 	}
 	p.weight += o.weight() - before
 	return nil
@@ -366,7 +370,7 @@ func (l *Loader) beginOwner(counters item) (err error) {
 	p, place := l.part, counters.place
 	if l.owner = p.changed[place]; l.owner != nil {
 		delete(p.changed, place)
-		p.ahead = p.ahead[1:]
+		p.ahead, l.queued = p.ahead[1:], l.owner.evidenceOfEnds()
 	} else if l.owner, err = l.openOwner(place); err != nil {
 		return err
 	} else if !l.Version2 {

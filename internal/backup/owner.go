@@ -25,9 +25,10 @@ type owner struct {
 	allWords lostWords
 
 	// From its changes.
-	later    hindsight
-	revision uint64     // the last
-	tally    wire.Tally // of the records that they have added
+	later      hindsight
+	laterWords map[memory.Hash]erase.Words // their evidence for the scopes of allWords
+	revision   uint64                      // the last
+	tally      wire.Tally                  // of the records that they have added
 }
 
 // weight is about the memory that it takes apart from its notes, in units of 100 bytes.
@@ -53,6 +54,48 @@ func (o *owner) evidenceOfImports(version5 bool) (items []item) {
 	return o.appendShortened(items, version5)
 }
 
+// keepWords is given each item of the changes that is loaded.
+func (o *owner) keepWords(it *item) {
+	if it.kind == sequelItem && o.allWords.notes[it.scope] != nil {
+		put(&o.laterWords, it.scope, it.imported.Words())
+	}
+}
+
+// evidenceBeside is for a line that was imported after a write here had shortened its name, and that may be older than
+// what ended then. Its own evidence must stand, or its source could not renew it. So the shortening becomes the name's word.
+func (o *owner) evidenceBeside(line *item, importedAt memory.Time) (_ item, needed bool) {
+	shortenedAt, scope := o.shortened[line.scope], erase.WordsScope(line.scope)
+	followsShortening := line.kind == sequelItem && line.imported.Fate != erase.Rewritten && shortenedAt != 0 && shortenedAt < importedAt
+	if !followsShortening || slices.ContainsFunc(o.allWords.notes[scope], func(word lostWord) bool { return word.heard == shortenedAt }) {
+		return item{}, false
+	}
+	words := o.allWords.heard(scope, erase.Words{})
+	words.Hear(erase.Word{At: shortenedAt, Deadline: shortenedAt}, true)
+	return wordsItem(o.place, scope, words), true
+}
+
+// evidenceOfEnds follows all changes, and replaces the words of each thread that has ended after a shortening here.
+// No note tells of that end, and the lost cluster kept no words of a thread before its first line.
+func (o *owner) evidenceOfEnds() (items []item) {
+	for _, scope := range o.allWords.scopes {
+		shared := o.later.lifetimes[erase.WordsScope(scope)]
+		if shared == nil {
+			continue
+		}
+		end := shared.lastEnd(o.reached)
+		if !slices.ContainsFunc(o.allWords.notes[scope], func(word lostWord) bool { return word.here && word.heard <= end }) {
+			continue
+		}
+		words, has := o.laterWords[scope]
+		if !has {
+			words = o.allWords.heard(scope, erase.Words{})
+		}
+		words.Ended = max(words.Ended, end)
+		items = append(items, wordsItem(o.place, scope, words))
+	}
+	return items
+}
+
 // updateEvidence adds what the notes say to an item of evidence, and reports false if one from them has taken its place.
 func (o *owner) updateEvidence(it *item) (stands bool) {
 	shortenedAt := o.shortened[it.scope]
@@ -62,8 +105,9 @@ func (o *owner) updateEvidence(it *item) (stands bool) {
 		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, o.lost.UpdatedAt), max(it.imported.Revision, o.lost.Revision)
 	case wasShortened && shortenedAt > o.reached: // the note is newer
 		return false
-	case wasShortened && it.imported.Fate == erase.Rewritten: // what was written here since the import may have been exported
-		it.imported.UpdatedAt = max(it.imported.UpdatedAt, shortenedAt-1)
+	case wasShortened && it.imported.Fate == erase.Rewritten && it.imported.WrittenAt < shortenedAt:
+		// What was written here since the import may have been exported. The line's time of its put would hide the later time.
+		it.imported.UpdatedAt, it.imported.WrittenAt = max(it.imported.UpdatedAt, shortenedAt-1), 0
 	case it.kind == sequelItem && o.words.notes[it.scope] != nil:
 		*it = o.words.after(it.place, it.scope, it.imported.Words())
 	}

@@ -59,11 +59,19 @@ func (l *lostWords) add(scope memory.Hash, word lostWord) {
 
 // after returns the item of a scope whose evidence in the backup is given.
 func (l *lostWords) after(place, scope memory.Hash, words erase.Words) item {
+	return wordsItem(place, scope, l.heard(scope, words))
+}
+
+func (l *lostWords) heard(scope memory.Hash, words erase.Words) erase.Words {
 	for _, word := range l.notes[scope] {
 		words.RunOut(word.heard)
 		if words.Hear(word.Word, word.here); words.Since == 0 {
 			words.Since = 1 // it may have had any lines
 		}
 	}
+	return words
+}
+
+func wordsItem(place, scope memory.Hash, words erase.Words) item {
 	return item{kind: sequelItem, place: place, scope: scope, imported: *words.Stored()}
 }

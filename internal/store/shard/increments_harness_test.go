@@ -177,7 +177,7 @@ func (k *kept) evidenceOfImports() map[[2]memory.Hash]erase.Imported {
 	return all
 }
 
-// wantSame allows a restore only more evidence against older lines: of other scopes, or a later time for a copy that was rewritten.
+// wantSame allows a restore only more evidence against older lines: of other scopes, a later time for a copy that was rewritten, or a later end of a thread.
 func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 	k.Helper()
 	k.wantSameLines(as, original.contents(at), restored.contents(at))
@@ -186,11 +186,10 @@ func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 		found, has := evidence[key]
 		isOfACopy := wanted.Record != memory.Hash{}
 		switch {
-		case wanted.Fate != erase.Rewritten:
-		case isOfACopy:
-			found.UpdatedAt = min(found.UpdatedAt, wanted.UpdatedAt)
-		case original != k && wanted.Words().Since == 1: // both are restores, and the older backup's has heard of more deadlines
-			found = wanted
+		case !isOfACopy:
+			found.Dated = min(found.Dated, wanted.Dated)
+		case wanted.Fate == erase.Rewritten && found.WrittenAt == 0 && found.UpdatedAt >= max(wanted.UpdatedAt, wanted.WrittenAt):
+			found.UpdatedAt, found.WrittenAt = wanted.UpdatedAt, wanted.WrittenAt
 		}
 		if !has || found != wanted {
 			k.Fatalf("a restore with increments differs from %s. Its evidence of %s is %+v, want %+v", as, key, found, wanted)

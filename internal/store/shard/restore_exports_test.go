@@ -49,3 +49,53 @@ func TestAnExportRevivesNothingAfterARestoreWithIncrements(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportRevivesNothingUnderANameOrInAThreadThatWentOn(t *testing.T) {
+	inThread := func(op wire.Op) wire.Op {
+		op.ExpiresWith = new(ns("chat"))
+		return op
+	}
+	withPedigree := func(op wire.Op) wire.Op {
+		op.Line.UpdatedAt = op.Line.UpdatedAt.Add(-time.Hour)
+		op.Line.CreatedAt = op.Line.UpdatedAt
+		op.Line.Pedigree = &memory.Pedigree{Record: op.Line.Record, WrittenAt: op.Line.UpdatedAt, Been: []memory.Hash{{1}}}
+		return op
+	}
+	brief := ttl(time.Second)
+	for name, test := range map[string]struct{ before, after func(*kept) }{
+		"the thread begins anew": {after: func(k *kept) { k.ok("ana", inThread(put("chat/3", "3", ttl(time.Hour)))) }},
+		"a line begins the thread anew": {after: func(k *kept) {
+			k.imports(inThread(withPedigree(k.foreign("chat/3", 1))), wire.LineSaved)
+		}},
+		"the name had a copy":  {before: func(k *kept) { k.imports(withPedigree(k.foreign("a/1", 1)), wire.LineSaved) }},
+		"the name gets a copy": {after: func(k *kept) { k.imports(withPedigree(k.foreign("a/1", 1)), wire.LineSaved) }},
+	} {
+		k := newKept(t)
+		if k.wait(2 * time.Hour); test.before != nil {
+			test.before(k)
+		}
+		base := k.backUp()
+		k.ok("ana", put("a/1", `"gone"`, forever), inThread(put("chat/1", `"gone"`, ttl(time.Hour))))
+		lines := map[string]wire.Op{}
+		for _, path := range []string{"a/1", "chat/1"} {
+			line := k.export(path)
+			line.Line.Record, line.Line.Revision, line.Line.Pedigree = memory.Hash{}, 0, nil // without its origin
+			line.ExpiresWith = k.record(path).ExpiresWith
+			lines[path] = line
+		}
+		k.wait(time.Minute)
+		k.ok("ana", touchFor("a/1", brief), inThread(put("chat/2", "2", brief)))
+		if k.wait(time.Minute); test.after != nil {
+			test.after(k)
+		}
+		k.ship()
+
+		for path, line := range lines {
+			n, _, err := k.restoreUntil(base, backup.Latest, wire.Everywhere, math.MaxInt)
+			must(n, err).send(n.request("ana", line))
+			if found := records(n.ok("ana", on(wire.Get, path))); len(found) > 0 && string(found[0].Value) == `"gone"` {
+				t.Errorf("%s, and %s is back", name, path)
+			}
+		}
+	}
+}

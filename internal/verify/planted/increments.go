@@ -118,7 +118,7 @@ var incrementBugs = []bug{
 	{
 		name: "replay-prolongs-ended-thread", promise: check.Gone,
 		mistake: "In a restore, a thread that begins anew takes in the records with which it had ended.",
-		edits:   []edit{{"backup/hindsight.go", `shared.anew = true`, ``}},
+		edits:   []edit{{"backup/hindsight.go", `shared.anewAt = max(shared.anewAt, ch.time)`, ``}},
 		test:    untilAsABackup,
 	},
 	{
