@@ -47,6 +47,9 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
+	if err := recordCertificateFloor(b, e.Stream, e.CertificateFloor); err != nil {
+		return err
+	}
 	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor})
 }
 
@@ -59,15 +62,6 @@ func CheckPulse(b Bucket, after memory.Time) error {
 		return errNoPulse
 	}
 	return err
-}
-
-// certificateFloorAt returns that of the last pulse, or zero.
-func certificateFloorAt(b Bucket) (memory.Time, error) {
-	last, err := getOne[pulse](b, pulseName)
-	if unusable(err) {
-		return 0, nil
-	}
-	return last.CertificateFloor, err
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -7,7 +7,7 @@
 **Fix.** The pulse carries it, in a field that older binaries pass over. Before the restore's plan is logged, the leader raises the floor by the operator's own call,
 with its checks. So nodes whose certificates it would bar refuse the restore, and no log entry has a new effect.
 
-**What remains.** The new cluster takes the old certificate until its restore has read the pulse. A pulse that an older leader wrote, or one that is damaged or deleted, has no floor.
+**What remains.** The new cluster takes the old certificate until its restore has read the pulse. A floor that only older leaders have seen is not at the target.
 
 **Cost.** Such a restore plans twice.
 
