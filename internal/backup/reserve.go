@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Increments grow until the retention ends, so they can fill a target, and erases would then wait. No target says
@@ -40,6 +43,21 @@ func CheckRoom(b Bucket) error {
 	r, err := readReserve(b)
 	if r.Spent {
 		return errReserveSpent
+	}
+	return err
+}
+
+// CheckRoomForSuccessor is CheckRoom for a backup that an overdue one waits for. Only the deletion of that one and
+// its increments can free room, so a successor that is likely to leave half of the reserve may use the rest.
+func CheckRoomForSuccessor(b Bucket) error {
+	full := CheckRoom(b)
+	if !errors.Is(full, errReserveSpent) {
+		return full
+	}
+	backups, err := List(b)
+	isLarge := func(kept wire.Backup) bool { return kept.Bytes > reservePieces*reservePieceBytes/2 }
+	if slices.ContainsFunc(backups, isLarge) {
+		return full
 	}
 	return err
 }

@@ -107,6 +107,11 @@ func (k Keeping) Until(erased, present memory.Time) memory.Time {
 	}
 }
 
+// IsOverdue reports whether the oldest backup has outlasted its retention.
+func (k Keeping) IsOverdue(present memory.Time) bool {
+	return k.Oldest != 0 && present >= max(k.Oldest, k.Since).Add(k.Retention)
+}
+
 // Rules are the orders that decide what is served, and to whom.
 type Rules struct {
 	Fences   memory.Versions `json:"fences"`

@@ -79,12 +79,9 @@ func (job *copyJob) step(began time.Duration) {
 	}
 	var e *wire.Entry
 	var done bool
-	sparesReserve := job.snapshot != nil && r.shard.State().Recording().On() // without increments, nothing fills it again
+	checkRoom := job.roomCheck(began)
 	r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), func(b backup.Bucket) (err error) {
-		if sparesReserve {
-			err = backup.CheckRoom(b)
-		}
-		if err == nil {
+		if err = checkRoom(b); err == nil {
 			e, done, err = job.Step(b)
 		}
 		return err
@@ -106,6 +103,18 @@ func (job *copyJob) step(began time.Duration) {
 			job.log(e, now, func(time.Duration) { r.keeper.cfg.Loop.At(next, job.step) })
 		}
 	})
+}
+
+// roomCheck returns what keeps the job from the target's reserve.
+func (job *copyJob) roomCheck(now time.Duration) func(backup.Bucket) error {
+	switch k := job.of.keeper; {
+	case job.snapshot == nil || !job.of.shard.State().Recording().On(): // without increments, nothing fills it again
+		return func(backup.Bucket) error { return nil }
+	case job.Patches == 0 && k.node.BackupOrder().Kept.IsOverdue(k.cfg.Clock.Present(now)):
+		return backup.CheckRoomForSuccessor
+	default:
+		return backup.CheckRoom
+	}
 }
 
 func (job *copyJob) publish() {
