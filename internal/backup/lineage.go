@@ -70,9 +70,11 @@ func (l *lineage) vacatedBy(stream uint64) bool {
 var (
 	errNotOurs = errors.New("the target is not this cluster's: it was emptied, another cluster was restored from it, " +
 		"or it is a directory that the nodes do not share")
-	errClaimed   = errors.New("another cluster is being restored from the target")
 	errClaimOver = errors.New("this cluster's claim to the target has ended, since it was given back or another restore has finished first")
 )
+
+// ErrClaimed means that the target's last stream may confirm nothing for now.
+var ErrClaimed = errors.New("another cluster is being restored from the target")
 
 // ErrNoLineage means that no cluster has taken up what is at a location.
 var ErrNoLineage = errors.New("the target holds no backup, or has lost the object named " + LineageName)
@@ -83,7 +85,7 @@ func (l *lineage) owned(stream uint64) error {
 	case l.last() != stream:
 		return errNotOurs
 	case len(l.Claims) > 0:
-		return errClaimed
+		return ErrClaimed
 	}
 	return nil
 }

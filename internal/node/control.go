@@ -112,6 +112,14 @@ func (c *controlGroup) TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved) 
 	c.node.send(leader, wire.KeysSavedTopic, wire.ControlGroup, saved)
 }
 
+func (c *controlGroup) AskPeersToProbe() {
+	if view := c.node.view.Load(); view != nil {
+		c.node.tellNeighbours(wire.ProbeAskTopic, &view.Orders.Backup)
+	}
+}
+
+func (c *controlGroup) PeerProbedAt() time.Duration { return c.node.reach.peerProbedAt }
+
 func (c *controlGroup) NewSigningKey() wire.SigningKey {
 	key := make(wire.SigningKey, wire.SigningKeyBytes)
 	c.node.host.Random(key)

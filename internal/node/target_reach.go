@@ -25,6 +25,7 @@ type targetReach struct {
 	suspectAt memory.Time
 
 	identifiedAt time.Duration // when a visit last found no copy, or zero after a failure
+	peerProbedAt time.Duration // when a peer last said that it can use the target
 }
 
 func (r *targetReach) beginVisit() { r.visits++ }
@@ -116,6 +117,7 @@ func (n *Node) takeProbeWord(topic wire.Topic, said *wire.Sighting, now time.Dur
 	switch view := n.view.Load(); {
 	case view == nil || said.Stream != view.Orders.Backup.Stream.ID || said.Adoptions != view.Orders.Backup.Adoptions:
 	case topic == wire.ProbedTopic:
+		n.reach.peerProbedAt = now
 		n.reach.PeerReaches(now)
 	default:
 		n.reach.asked = true

@@ -9,7 +9,7 @@ After 2 s without one, a policy's status says that it waits for the target, and 
 
 **What failed first.** `outcome_unknown` for policies too. Callers follow a policy by repeating the call, and got no status during an outage.
 
-**What remains.** An application's registration of templates does not wait, since its first put would then depend on the target. Only the leader's view of the target counts.
+**What remains.** Only [the leader's view of the target](a-leader-at-a-clone-confirms-settings.md) counts.
 
 **Cost.** These calls take three more requests to the target, or 2 s while it is away.
 

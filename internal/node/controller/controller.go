@@ -43,6 +43,9 @@ type Group interface {
 	// AtTarget runs work off the loop, and then done on it.
 	AtTarget(task *wire.Task, work func(backup.Bucket) error, done func(err error, now time.Duration))
 	TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved)
+	// AskPeersToProbe has the neighbours try the backup target, and PeerProbedAt is when one last said that it can use it.
+	AskPeersToProbe()
+	PeerProbedAt() time.Duration
 }
 
 // Config is what a Controller needs of its node.

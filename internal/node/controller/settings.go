@@ -2,14 +2,16 @@ package controller
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A restore takes waiting policies, owner templates and the certificate floor from the last pulse.
+// A restore takes waiting policies, owner templates, the schedule and the certificate floor from the last pulse.
 // So a call that changes them is answered only once a pulse has taken them to the target.
 
 // pulsePatience is how long a call waits for a pulse. It is shorter than its caller's wait for an answer.
@@ -21,6 +23,7 @@ var (
 	errTargetNotLost = memory.Errorf(memory.Conflict,
 		"the target is not lost: the cluster has just written to it, and a restore from its backups would undo all later erases; "+
 			"give it up with `lethe backup stop --delete-backups`")
+	errTargetSlow = memory.Errorf(memory.Conflict, "the target has not answered yet, and counts as lost only after 30 s of silence; try again then")
 )
 
 // A pulseWaiter hears once whether a pulse that began after it has reached a target which is this cluster's.
@@ -52,12 +55,14 @@ func (c *Controller) settings() []byte {
 	if p == nil {
 		return nil
 	}
-	return wire.JSON([]any{c.group.LeadsSince(), p.Stream, p.Waiting, p.Ordered, p.Templates, p.CertificateFloor})
+	return wire.JSON([]any{c.group.LeadsSince(), p.Stream, p.Target, p.Waiting, p.Ordered, p.Templates, p.CertificateFloor})
 }
 
 // onceSaved holds back the reply to a change of the settings.
 func (c *Controller) onceSaved(verb wire.Verb, reply func(wire.Reply)) func(wire.Reply) {
-	changesSettings := []wire.Verb{wire.SetPolicy, wire.DeletePolicy, wire.AllowTemplates, wire.ForgetTemplates, wire.RaiseCertificateFloor}
+	changesSettings := []wire.Verb{
+		wire.SetPolicy, wire.DeletePolicy, wire.RegisterTemplates, wire.AllowTemplates, wire.ForgetTemplates, wire.SetTarget, wire.RaiseCertificateFloor,
+	}
 	if !slices.Contains(changesSettings, verb) {
 		return reply
 	}
@@ -72,14 +77,10 @@ func (c *Controller) onceSaved(verb wire.Verb, reply func(wire.Reply)) func(wire
 			reply(r)
 			return
 		}
-		c.savedSettings = nil
 		c.awaitPulse(c.Loop.Now(), func(arrived bool, _ time.Duration) {
-			switch {
-			case !arrived && r.Policy != nil: // its status has yet to confirm anything
-				r.Policy.WaitingFor = append(r.Policy.WaitingFor, "the backup target to take this change, which a restore would undo until then")
-			case !arrived:
-				r = wire.Reply{Err: errUnsaved}
-			case bytes.Equal(wanted, c.settings()):
+			if !arrived {
+				r = unsaved(verb, r)
+			} else if bytes.Equal(wanted, c.settings()) {
 				c.savedSettings = wanted
 			}
 			reply(r)
@@ -87,21 +88,49 @@ func (c *Controller) onceSaved(verb wire.Verb, reply func(wire.Reply)) func(wire
 	}
 }
 
+// unsaved is the reply to a change that no pulse has taken. A status says so in place of an error, since callers follow it.
+func unsaved(verb wire.Verb, r wire.Reply) wire.Reply {
+	const wait = "the backup target to take this change, which a restore would undo until then"
+	switch {
+	case verb == wire.RegisterTemplates: // an application's puts do not wait for the target, so it may lack their templates too
+	case r.Policy != nil:
+		r.Policy = new(*r.Policy)
+		r.Policy.WaitingFor = append(slices.Clip(r.Policy.WaitingFor), wait)
+	case r.Backups != nil:
+		r.Backups = new(*r.Backups)
+		r.Backups.WaitingFor = append(slices.Clip(r.Backups.WaitingFor), wait)
+	default:
+		r = wire.Reply{Err: errUnsaved}
+	}
+	return r
+}
+
 // givesUpTarget reports whether a call says that a target in use is lost.
 func (c *Controller) givesUpTarget(call *wire.Call) bool {
 	return call.Verb == wire.StopBackups && call.Backup != nil && call.Backup.TargetLost && c.state.Pulse() != nil
 }
 
-// giveUpIfLost logs that call only if a pulse fails to arrive. The backups would stay behind, and get no more evidence.
-func (c *Controller) giveUpIfLost(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
-	c.awaitPulse(now, func(arrived bool, now time.Duration) {
-		switch {
-		case arrived:
-			reply(wire.Reply{Err: errTargetNotLost, Unlogged: true})
+// giveUpIfLost logs that call only if a pulse has failed, and no peer can use the target either. The backups would
+// stay behind, and get no more evidence. A peer's probe also passes at a target that a restore has claimed.
+func (c *Controller) giveUpIfLost(call *wire.Call, askedAt time.Duration, reply func(wire.Reply)) {
+	decide := func(now time.Duration) {
+		switch failure := c.pulses.failure; {
 		case !c.group.Leading():
 			c.redirect(now, reply)
+		case c.group.PeerProbedAt() >= askedAt && !errors.Is(failure, backup.ErrClaimed):
+			reply(wire.Reply{Err: errTargetNotLost, Unlogged: true})
+		case failure == nil:
+			reply(wire.Reply{Err: errTargetSlow, Unlogged: true})
 		default:
 			c.enqueue(call, now, reply)
+		}
+	}
+	c.group.AskPeersToProbe()
+	c.awaitPulse(askedAt, func(arrived bool, _ time.Duration) {
+		if arrived {
+			reply(wire.Reply{Err: errTargetNotLost, Unlogged: true})
+		} else {
+			c.Loop.At(askedAt+pulsePatience, decide)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -18,6 +19,7 @@ type runner struct {
 	keys    uint64         // the latest revision of the API keys that it has tried to save
 	unlucky int            // tries in a row that have ended in a failure which passes
 	waiters []*pulseWaiter // for the next pulse
+	failure error          // of the last task
 }
 
 // passingTries is how often a task is tried, about three seconds apart, before such a failure refuses a restore or a new target.
@@ -65,6 +67,9 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	if task.Kind == wire.PulseTask && task.Identity.Encrypted {
 		task.Key = c.keyHolders(now).preferred()
 	}
+	if task.Kind == wire.PulseTask && c.savedSettings != nil && !bytes.Equal(c.savedSettings, c.settings()) {
+		c.savedSettings = nil // this pulse replaces them
+	}
 	waiters := r.waiters
 	r.waiters, task.Awaited = nil, len(waiters) > 0
 	task.NeedsEncryption = c.keyHolders(now).anyKey()
@@ -77,7 +82,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		}
 		return err
 	}, func(err error, now time.Duration) {
-		r.busy, r.nextAt, r.heard, result.Task = false, now+every, result.Heard, *task
+		r.busy, r.nextAt, r.heard, r.failure, result.Task = false, now+every, result.Heard, err, *task
 		for _, w := range waiters {
 			w.end(result.Arrived, now)
 		}
