@@ -186,6 +186,8 @@ func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 		found, has := evidence[key]
 		isOfACopy := wanted.Record != memory.Hash{}
 		switch {
+		case !isOfACopy && original != k && isFromMoreNotes(found.Words(), wanted.Words()):
+			found = wanted
 		case !isOfACopy:
 			found.Dated = min(found.Dated, wanted.Dated)
 		case wanted.Fate == erase.Rewritten && found.WrittenAt == 0 && found.UpdatedAt >= max(wanted.UpdatedAt, wanted.WrittenAt):
@@ -195,6 +197,13 @@ func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 			k.Fatalf("a restore with increments differs from %s. Its evidence of %s is %+v, want %+v", as, key, found, wanted)
 		}
 	}
+}
+
+// isFromMoreNotes compares the words that two restores have made of notes. The older backup's has read more of them.
+func isFromMoreNotes(found, wanted erase.Words) bool {
+	endsItsName := found.Last.At > wanted.Last.At && found.Last.Deadline <= min(found.Last.At, wanted.Last.Deadline)
+	hasLast := found.Last == wanted.Last && found.Here == wanted.Here || endsItsName
+	return wanted.Since == 1 && found.Since == 1 && hasLast && found.Ended >= wanted.Ended && found.Lapsed >= wanted.Lapsed
 }
 
 func (k *kept) wantSameLines(as string, want, got []string) {
