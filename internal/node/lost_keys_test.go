@@ -45,6 +45,43 @@ func TestTheRetryOfAnEraseThatARepairHasKeptTakesNoLaterPut(t *testing.T) {
 	w.expect("later", 0)
 }
 
+func TestTheRetryOfAClosingThatARepairHasKeptEndsNoLaterReopening(t *testing.T) {
+	w := newWreck(t, saving("old"))
+	closing := w.retriable(wire.ClosingErase())
+	w.loseAfter(func() { w.mustPass(closing()) })
+	w.repair()
+	w.mustPass(w.retriable(wire.ClosingErase())()) // the owner is closed, so this can undo nothing
+	w.do(wire.Op{Kind: wire.ReopenOwner})
+
+	later := put("later", time.Hour)
+	later.IfEpoch = new(uint64(2))
+	for range 2 {
+		if code := closing(); code != memory.OutcomeUnknown {
+			t.Fatalf("the retry gets %q", code)
+		}
+		w.do(later)
+	}
+	w.expect("later", 1)
+}
+
+func TestTheRetryOfAKeptEraseOfAReKeyedNamespaceTakesNoLaterPut(t *testing.T) {
+	w := newWreck(t, func(c *cluster) {
+		toFacts := moving([]string{"notes"}, []string{"facts"})
+		toFacts.Version = 2
+		c.rollBack(toFacts)
+	})
+	erase := w.retriable(in("notes", wire.Op{Kind: wire.EraseNamespace}))
+	w.loseAfter(func() { w.mustPass(erase()) })
+	w.repair()
+	later := in("notes", put("later", time.Hour))
+	later.IfEpoch = new(uint64(1))
+	w.do(later)
+
+	if code := erase(); code != memory.OutcomeUnknown {
+		t.Errorf("the retry gets %q", code)
+	}
+}
+
 func TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing(t *testing.T) {
 	w := newWreck(t, func(c *cluster) { c.do(wire.ClosingErase()) })
 	reopening := w.retriable(wire.Op{Kind: wire.ReopenOwner})

@@ -11,7 +11,7 @@ The retry of a reopening likewise ended a later closing.
 an erase under a key that has the scope of a missed one, if the owner has a later put, and a reopening under a key of an owner that was closed since the loss. They get `outcome_unknown`.
 
 **Cost.** A new erase or reopening of that shape is refused too, unless it comes without a key. A retry that can take nothing still applies, with a new epoch and receipt.
-The scope is compared by its current name, so an erase of a namespace that a re-key has touched may be missed.
+At first the check [missed closings and namespaces](a-kept-closing-applies-twice.md).
 
 **Still open.** The retry of a lost put brings back a memory that a missed, shortened deadline had ended. Such notes leave no memo, and only a new effect of the repair's entry could add one.
 The survivor could keep them in memory, but would lose them with its lead. `TestTheRetryOfALostPutRevivesNoExpiredMemory` is expected to fail.

@@ -12,7 +12,8 @@ import (
 // So a retry looks new. While one may still come, the leader refuses a request that could undo later work if it is one.
 
 const mayRepeatKeptWords = "the shard has been repaired, and this may be a late retry of an erase or a reopening " +
-	"that it has kept without its idempotency key; if it is meant, send it without an Idempotency-Key header, or wait 10 minutes"
+	"that it has kept without its idempotency key; if it is meant, send it without an Idempotency-Key header, " +
+	"as `lethe erase --owners -` does, or wait 10 minutes"
 
 // mayRepeatKeptWrite is for a request that no memo knows.
 func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, error) {
@@ -27,7 +28,8 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 		closedSinceLoss := o.Closed() && erase.TimeOf(st.batch, place, o.Epoch(), st.time) >= repair.LostAfter
 		return closedSinceLoss, v.Err()
 	}
-	if o.LastRevision() <= st.rules.RevisionBase { // nothing was put since, so a repeat takes nothing
+	putSince := o.LastRevision() > st.rules.RevisionBase
+	if o.Closed() || !putSince && !req.Ops[0].Closes() { // a repeat takes nothing, and ends no reopening
 		return false, v.Err()
 	}
 	before, after, err := st.missedErases(place)
@@ -36,11 +38,28 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 	}
 	erases := o.ErasesBetween(before, after, from)
 	for i := range req.Ops {
-		op := &req.Ops[i]
-		name, status := st.names().Resolve(req.NameOf(op))
-		if op.Kind.Erases() && status != rekey.Gone && erases.CoversKey(o.Hasher, name.Namespace, name.Key, before) {
+		if op := &req.Ops[i]; op.Kind.Erases() && st.hasScopeOf(o, erases, before, req.NameOf(op), op.Kind) {
 			return true, v.Err()
 		}
 	}
 	return false, v.Err()
+}
+
+// hasScopeOf reports whether one of some erases after an epoch has left the note that this one would.
+func (st *step) hasScopeOf(o *barrier.Owner, erases erase.Dossier, after uint64, name memory.Name, kind wire.OpKind) bool {
+	has := func(ns memory.Namespace, key string) bool { return erases.CoversKey(o.Hasher, ns, key, after) }
+	switch kind {
+	case wire.EraseOwner: // whose key only asks for a closing
+		return has(memory.Namespace{}, "")
+	case wire.EraseNamespace:
+		for era := rekey.Era(0); era <= st.names().Era(); era++ {
+			if has(name.Namespace, erase.EraKey(int(era))) {
+				return true
+			}
+		}
+		return has(name.Namespace, "")
+	default:
+		current, status := st.names().Resolve(name)
+		return status != rekey.Gone && has(current.Namespace, current.Key)
+	}
 }
