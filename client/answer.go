@@ -23,6 +23,7 @@ func validityOf(reply session.Reply) Validity { return Validity{reply.Validity, 
 
 func (a answer) get() (GetResult, error) {
 	result := GetResult{Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place, OwnerErasedAgo: a.ownerErasedAgo(), Era: a.reply.Era}
+	result.EpochLowered = a.HasEpochLowered()
 	if a.Epoch != 0 {
 		result.LastErase = LastErase{a.Epoch, max(a.reply.Now.Sub(a.ExpiresAt), 0)}
 	}

@@ -102,6 +102,8 @@ type GetResult struct {
 	// Era grows whenever a re-key of records begins or ends; see Guard.
 	Era       uint64
 	LastErase LastErase // if asked for
+	// EpochLowered says that the owner has had erases beyond Epoch, which wait for the backup target.
+	EpochLowered bool
 }
 
 // A ListRequest reads an owner's records.

@@ -47,6 +47,7 @@ func (n *Node) startSyncer() error {
 	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.DiskCurrent, "groups", len(n.groups))
 	n.warnIfBelowWindow()
 	n.beginVetting()
+	n.awaitFirstLook()
 	return n.syncer.Start()
 }
 

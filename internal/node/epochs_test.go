@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -82,5 +84,60 @@ func TestAReadBesideAnEraseWaitsForItsEpoch(t *testing.T) {
 	c.do(eraseKey("erased"))
 	if read.Err != nil || read.Epoch != 1 {
 		t.Errorf("a get during the shipment shows epoch %d, and %v", read.Epoch, read.Err)
+	}
+}
+
+// A lateTarget delays the end of each visit that reads it.
+type lateTarget struct {
+	backup.Bucket
+	visitor *member
+	by      time.Duration
+}
+
+func (l lateTarget) Get(names ...string) ([][]byte, error) {
+	l.visitor.nextWorkTakes = l.by
+	return l.Bucket.Get(names...)
+}
+
+// eraseOnAndOn has each erase follow the confirmation of the last, until the returned function is called.
+func (m *member) eraseOnAndOn() (stop func() (confirmed int)) {
+	confirmed, stopped := 0, false
+	var erase func()
+	erase = func() {
+		m.node.Handle(m.request(eraseKey(fmt.Sprint("old", confirmed))), func([]byte) {
+			if confirmed++; !stopped {
+				m.Post(erase)
+			}
+		})
+	}
+	erase()
+	return func() int {
+		stopped = true
+		return confirmed
+	}
+}
+
+func TestErasesOnASlowTargetStarveNoReadAndNoGuard(t *testing.T) {
+	c, target := newClusterWithTarget(t)
+	saving("kept")(c)
+	m := c.members[0]
+	c.bucket = lateTarget{target, m, time.Second}
+	stop := m.eraseOnAndOn()
+	c.wait(3 * time.Second)
+
+	c.shownEpoch(get("kept")) // it waits, and lapses
+	began := c.now
+	readAt := c.shownEpoch(get("kept"))
+	if took := c.now - began; took >= wire.MaxValidity {
+		t.Errorf("the repeat of a read has lapsed too, after %s", took)
+	}
+	fact := put("fact", time.Hour)
+	fact.IfEpoch = &readAt
+	if code := c.codeOf(c.owner, fact); code != "" {
+		t.Errorf("a put at its epoch gets %q", code)
+	}
+	c.wait(5 * time.Second)
+	if confirmed := stop(); confirmed < int(readAt)+2 {
+		t.Errorf("%d erases are confirmed, of which %d before the read", confirmed, readAt)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -102,4 +103,21 @@ func (s *shardGroup) runOnceReady(w *write.Write, now time.Duration) {
 		return
 	}
 	s.heldCalls = append(s.heldCalls, heldCall{until, isOver, w.Run})
+}
+
+// takeErase lets the replies go first that wait for the owner's earlier erases to reach a slow backup target.
+func (s *shardGroup) takeErase(req *request, now time.Duration) {
+	take := func(now time.Duration) { s.takeIfFenced(req, now) }
+	if !s.evidence.HoldsReplies() || !s.state.Founded() {
+		take(now)
+		return
+	}
+	place, until := s.state.Place(req.Owner), holdUntil(now+evidence.LongestEraseDelay, req.Deadline)
+	isOver := func(now time.Duration) bool { return !s.evidence.DelaysErases(place, now) }
+	if isOver(now) || now >= until {
+		take(now)
+		return
+	}
+	s.heldCalls = append(s.heldCalls, heldCall{until, isOver, take})
+	s.touch()
 }

@@ -92,13 +92,14 @@ func (n *Node) compareWithTarget(stream wire.Stream, known wire.TargetIdentity, 
 	}
 	tips, tick := make([]backup.Tip, len(journals)), *n.identity.Unvetted
 	v.busy = true
-	insists := v.insists
+	insists, tenure := v.insists, backup.Unknown
 	if !insists {
 		n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
 	}
-	n.visitTarget(stream.Location, known.OfAnyCopy(), func(b backup.Bucket) error { // a copy of the target proves as much
+	n.visitTarget(stream.Location, known.OfAnyCopy(), func(b backup.Bucket) (err error) { // a copy of the target proves as much
 		if insists {
-			if tenure, err := backup.TenureOf(b, stream.ID); tenure == backup.Unknown {
+			tenure, err = backup.TenureOf(b, stream.ID)
+			if tenure == backup.Unknown {
 				return cmp.Or(err, errUnknownToTarget)
 			}
 		}
@@ -111,6 +112,9 @@ func (n *Node) compareWithTarget(stream wire.Stream, known wire.TargetIdentity, 
 		}
 		return err
 	}, func(err error, now time.Duration) {
+		if stream == n.succession.stream { // the wait may have outlasted that for the first look
+			n.noteTenure(tenure)
+		}
 		for i, tip := range tips {
 			if s := (*n.shards.Load())[journals[i].Last.Shard]; s != nil && s.state.Journal().Stream == stream && s.lacks(tip) {
 				err = errBehindTarget

@@ -23,6 +23,8 @@ func (n *Node) obstacle(now time.Duration) string {
 		return errVetting.Message
 	case n.succession.restored.Load():
 		return errRestoredElsewhere.Message
+	case n.succession.unlooked.Load():
+		return errUnlooked.Message
 	case n.belowWindow():
 		return n.errBelowWindow().Message
 	case n.sidelines.standing.Of(n.cfg.ID) != 0:

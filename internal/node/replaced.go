@@ -12,21 +12,35 @@ import (
 // Nodes that were taken for lost would go on serving what their successors have erased, and taking puts that
 // those lack. So each node keeps looking at the backup target for another cluster's restore. While it hears
 // no leader of the control group, which would bar it, it also looks for repairs of its shards.
+// After a start it serves only once it has looked, or the target has had vettingPatience to answer.
 
 const lookForSuccessorEvery = 2 * time.Second
 
 var (
 	errRestoredElsewhere = memory.Errorf(memory.Unavailable, "another cluster has been restored from this one's backup target, or is being restored; "+
 		"use that one. If its restore was abandoned, run `lethe backup stop --target-lost` here")
+	errUnlooked          = memory.Errorf(memory.Unavailable, "the node has just started, and is asking the backup target whether it has been replaced; try again")
 	errRepairedElsewhere = memory.Errorf(memory.Unavailable, "a repair has given the shard to another replica, as the backup target shows; use the nodes that were not named as lost")
 )
 
 type succession struct {
 	restored atomic.Bool // another cluster has the target of the stream
+	unlooked atomic.Bool // the first look is still awaited
 
 	stream wire.Stream
 	busy   bool
 	lookAt time.Duration
+
+	patientUntil time.Duration // with the first look
+}
+
+func (n *Node) awaitFirstLook() {
+	view := n.view.Load()
+	if view == nil || view.Orders.Backup.Stream.ID == 0 {
+		return
+	}
+	n.succession.unlooked.Store(true)
+	n.succession.patientUntil = n.host.Elapsed() + vettingPatience
 }
 
 // refusalIfReplaced may be called from any goroutine.
@@ -52,6 +66,9 @@ func (n *Node) lookForSuccessor(now time.Duration) {
 		c.stream = stream
 		c.restored.Store(false)
 	}
+	if stream.ID == 0 || now >= c.patientUntil {
+		c.unlooked.Store(false)
+	}
 	if stream.ID == 0 || c.busy || now < c.lookAt {
 		return
 	}
@@ -68,6 +85,7 @@ func (n *Node) lookForSuccessor(now time.Duration) {
 		if stream == c.stream {
 			n.noteTenure(tenure)
 		}
+		c.unlooked.Store(false)
 	})
 }
 

@@ -64,6 +64,36 @@ func TestAClusterThatWasOnlyPausedStopsServingAfterARestore(t *testing.T) {
 	old.expect("drink", 1)
 }
 
+func TestAReplacedNodeServesNothingBetweenItsStartAndItsFirstLook(t *testing.T) {
+	old := newCluster(t, 1)
+	target, m := old.backUpToDirectory(), old.members[0]
+	old.wait(3 * time.Second)
+	m.kill()
+	if refusal := newClusterAfter(old, 0).refusalOfRestore(target, lostAt(dawn.Add(old.now))); refusal != "" {
+		t.Fatal(refusal)
+	}
+	old.bucket = lateTarget{target, m, time.Second}
+	m.start()
+	for range 100 {
+		if old.wait(100 * time.Millisecond); old.servesAtAll(get("drink")) {
+			t.Fatal("the replaced node serves")
+		}
+	}
+}
+
+func TestNodesThatRestartBesideASilentTargetServeAfterAWhile(t *testing.T) {
+	c := newCluster(t, 3)
+	target := c.backUpToDirectory()
+	c.configure = func(cfg *node.Config) {
+		late := lateTarget{target, c.members[cfg.ID-1], time.Hour}
+		cfg.OpenTarget = func(string) (backup.Bucket, error) { return late, nil }
+	}
+	c.stopAll(func() {})
+	if c.wait(6 * time.Second); !c.servesAtAll(get("drink")) {
+		t.Error("no node serves")
+	}
+}
+
 func TestATargetThatIsAwayOrEmptiedStopsNoNode(t *testing.T) {
 	c := newCluster(t, 3)
 	target := c.backUpToDirectory()

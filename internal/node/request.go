@@ -94,6 +94,8 @@ func (n *Node) route(from sender, req *request) {
 		s.holdForLeader(req)
 	case follows:
 		s.redirectFollowing(req, sign)
+	case n.succession.unlooked.Load():
+		req.refuse(errUnlooked)
 	case req.Writes() && s.isAheadOf(req):
 		req.refuse(errLogAhead(s.Shown().Time(), req.Present))
 	case shed != nil:
@@ -137,7 +139,9 @@ func (s *shardGroup) takeParsed(req *request, refusal *memory.Error, doubt time.
 // take begins the work on a request that has found its shard.
 func (s *shardGroup) take(req *request) {
 	switch n := s.node; {
-	case req.Erases(), req.needs > 1 && !s.fenced(req.needs):
+	case req.Erases():
+		s.onLoop(req, func(now time.Duration) { s.takeErase(req, now) })
+	case req.needs > 1 && !s.fenced(req.needs):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
 		if n.hold(req) {

@@ -16,6 +16,4 @@ But the checker orders calls by their epochs, and a stalled disk or a child that
 **Cost.** A call beside an erase of its owner waits for that erase's shipment, and a read may then have to be repeated. In an outage that wait is up to 3 s, and from then on the owner's guarded puts fail until the target is back.
 Past 65,536 unconfirmed erases in a shard, or if it splits and moves in the outage, all its owners show epoch 0.
 
-**Left.** A gateway's second look at a slow reply takes equal epochs for no erase. In an outage it may finish showing a derived memory that was since rewritten without its source, beside an unconfirmed erase of that source.
-
 **Tests.** `TestAGuardSeesTheFirstEraseAfterARepair`, `TestNoReplyShowsAnEpochThatTheTargetLacks`, `TestAReadBesideAnEraseWaitsForItsEpoch`.

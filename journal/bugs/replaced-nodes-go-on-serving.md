@@ -12,6 +12,6 @@ While it hears no leader of the control group, which would bar it, it also looks
 The cluster serves again if the claim is given back, or the operator gives the target up.
 
 **Cost.** One read of the target by each node every 2 s, and a listing for each replica while the control group is out of reach. A cluster serves nothing while a mistaken restore holds a claim.
-The verdict is not stored, so a node that restarts serves until its first look. Nodes that reach nothing cannot know, so the operator's word is still needed.
+The verdict is not stored, so a node that restarts [waits for its first look](a-replaced-node-serves-after-its-restart.md). Nodes that reach nothing cannot know, so the operator's word is still needed.
 
 **Tests.** `TestNodesThatWereOnlyCutOffStopServingAfterARepair`, `TestAClusterThatWasOnlyPausedStopsServingAfterARestore`, `TestATargetThatIsAwayOrEmptiedStopsNoNode`.

@@ -87,7 +87,8 @@ func sight(m *api.Memory, ownerID memory.Hash) *memory.Sighting {
 
 func (s *Sighting) beside(now *api.Found, date time.Time) Again {
 	latest := memory.TimeOf(date.Add(time.Second)) // a date is cut to seconds
-	return Again{*now, s.Stands(sight(now.Memory, now.OwnerID), now.Epoch != s.epoch, latest), s.Outdated(latest)}
+	maybeErased := now.Epoch != s.epoch || now.EpochLowered
+	return Again{*now, s.Stands(sight(now.Memory, now.OwnerID), maybeErased, latest), s.Outdated(latest)}
 }
 
 // An Again is what has the name of a Sighting now.

@@ -52,6 +52,15 @@ func TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne(t *testing.T) {
 	}
 }
 
+func TestALoweredEpochVouchesForNoRewrittenMemory(t *testing.T) {
+	seen := SightingOf(&api.Memory{Revision: 1}, memory.Hash{}, 0)
+	for _, lowered := range []bool{false, true} {
+		if stands := seen.beside(&api.Found{Memory: &api.Memory{Revision: 2}, EpochLowered: lowered}, time.Now()).Stands; stands == lowered {
+			t.Errorf("if the epoch is lowered (%v), it stands: %v", lowered, stands)
+		}
+	}
+}
+
 func TestALaterImportVouchesForNoEarlierCopy(t *testing.T) {
 	seen := SightingOf(&api.Memory{Revision: 2}, memory.Hash{}, 0)
 	for first, stands := range map[uint64]bool{1: true, 2: true, 3: false} {

@@ -46,6 +46,8 @@ type FoundOf[M any] struct {
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
 	Era       uint64      `json:"era,omitzero"`
 	LastErase LastErase   `json:"last_erase,omitzero"`
+
+	EpochLowered bool `json:"epoch_lowered,omitzero"` // as in client.GetResult
 }
 
 // A LastErase is as in package client.

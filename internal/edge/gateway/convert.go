@@ -136,7 +136,7 @@ func (d *desk) found(r *client.GetResult, records wire.Records) *foundReply {
 	d.expect(records)
 	return &foundReply{
 		Memory: api.OneRecord{Records: records}, Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era,
-		LastErase: api.LastErase{Epoch: r.LastErase.Epoch, Ago: r.LastErase.Ago.Seconds()},
+		LastErase: api.LastErase{Epoch: r.LastErase.Epoch, Ago: r.LastErase.Ago.Seconds()}, EpochLowered: r.EpochLowered,
 	}
 }
 

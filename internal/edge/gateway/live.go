@@ -102,7 +102,8 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 				if found := unpack(packed[i]); len(found) > 0 {
 					now = sightingOf(&found[0], result.Get.OwnerID)
 				}
-				if was := sightingOf(group[i].first, ownerID); !was.Stands(now, result.Get.Epoch != epoch, memory.TimeOf(c.client.Now())) {
+				maybeErased := result.Get.Epoch != epoch || result.Get.EpochLowered
+				if was := sightingOf(group[i].first, ownerID); !was.Stands(now, maybeErased, memory.TimeOf(c.client.Now())) {
 					return nil, httpserver.ErrWithdrawn
 				}
 			}

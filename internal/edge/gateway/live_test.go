@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -156,6 +158,41 @@ func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
 				t.Errorf("when %s, %s may be shown: %v", change, read, whole)
 			}
 		}
+	}
+}
+
+func TestAnEraseThatWaitsForTheBackupTargetEndsAReplyToo(t *testing.T) {
+	t.Parallel()
+	direct, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{}), devtest.Context(t)
+	target := filepath.Join(t.TempDir(), "target")
+	if _, err := direct.SetBackupTarget(ctx, client.BackupTarget{Location: target}); err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error {
+		backups, err := direct.Backups(ctx)
+		if err == nil && (len(backups.Kept) == 0 || !backups.Kept[0].Complete) {
+			err = errors.New("no backup is complete")
+		}
+		return err
+	})
+	summary := putNote("summary", "note")
+	summary.DerivedFrom = []client.Source{{Key: "source"}}
+	mustApply(t, direct, "ana", putNote("source", "other"), summary)
+	var c *call
+	devtest.Eventually(t, func() (err error) {
+		c, err = lapsedCall(t, direct, "a search", "ana")
+		return err
+	})
+
+	mustApply(t, direct, "ana", putNote("summary", "other"))
+	if err := os.Rename(target, target+".away"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := direct.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "source"}); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("the erase ends with %v", err)
+	}
+	if c.mayShow(ctx) {
+		t.Error("what was derived from the erased memory may be shown")
 	}
 }
 

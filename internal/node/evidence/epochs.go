@@ -59,19 +59,25 @@ func (s *Shipper) AwaitEpochs(resp *wire.Response, done func(shipped bool)) {
 	case left <= 0 || !state.Founded():
 		done(false)
 	default:
-		j := state.Journal()
-		s.awaitUntil(Note{j.Stream, j.Last.Note}, now+left, func(unconfirmed *memory.Error) { done(unconfirmed == nil) })
+		j, release := state.Journal(), s.holdReply(resp.Place)
+		s.awaitUntil(Note{j.Stream, j.Last.Note}, now+left, func(unconfirmed *memory.Error) {
+			release(unconfirmed == nil)
+			done(unconfirmed == nil)
+		})
 	}
 }
 
 // LowerEpochs has a response show no epoch beyond the target's. It leaves those that name an erase: the request's
 // own are confirmed by now, and the one that a get has found is nothing to base a put on.
 func (s *Shipper) LowerEpochs(req *wire.Request, resp *wire.Response) {
-	shipped := s.shippedEpoch(s.shard.Shown(), resp.Place, lastEpoch(resp))
-	resp.Epoch = min(resp.Epoch, shipped)
+	readAt, shipped := resp.Epoch, s.shippedEpoch(s.shard.Shown(), resp.Place, lastEpoch(resp))
+	resp.Epoch = min(readAt, shipped)
 	for i := range resp.Results {
-		if kind := req.Ops[i].Kind; kind != wire.Get && !kind.Erases() {
-			resp.Results[i].Epoch = min(resp.Results[i].Epoch, shipped)
+		switch result, kind := &resp.Results[i], req.Ops[i].Kind; {
+		case kind == wire.Get && readAt > shipped:
+			result.MarkEpochLowered()
+		case kind != wire.Get && !kind.Erases():
+			result.Epoch = min(result.Epoch, shipped)
 		}
 	}
 }

@@ -75,6 +75,7 @@ type Shipper struct {
 	shipped  uint64 // of that stream; the log may not say so yet
 	released uint64 // as far as that has been logged, or could not be
 	waiting  []*awaitedNote
+	held     map[memory.Hash]*heldReplies
 	owed     journal.Owed
 	overdue  overdue
 	canvass  *canvass // or nil
@@ -95,7 +96,7 @@ type Shipper struct {
 
 // NewShipper returns the Shipper of a shard on a node.
 func NewShipper(of Shard, loop sched.Loop, node wire.NodeID, logger *slog.Logger, lookout *Lookout) *Shipper {
-	return &Shipper{shard: of, loop: loop, node: node, logger: logger, lookout: lookout}
+	return &Shipper{shard: of, loop: loop, node: node, logger: logger, lookout: lookout, held: map[memory.Hash]*heldReplies{}}
 }
 
 // read reports whether f and the disk have succeeded, and otherwise stops the node.

@@ -49,7 +49,7 @@ type keeping struct {
 	lastRead     []sighting
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	exactEpochs  exactEpochs
-	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
+	epochs       map[memory.Hash]uint64 // of each owner's last erase that was acknowledged or shown
 
 	written       []check.Written
 	lagChangedAt  memory.Time

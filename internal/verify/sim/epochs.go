@@ -51,3 +51,16 @@ func (w *world) withExactEpochs(shown *wire.Response) *wire.Response {
 	}
 	return &exact
 }
+
+// noteShownEpochs holds a restore to every epoch that a caller could base a guard on, as to an acknowledged erase.
+func (w *world) noteShownEpochs(ops []wire.Op, shown *wire.Response) {
+	epoch := shown.Epoch
+	for i := range ops {
+		if ops[i].Kind != wire.Get {
+			epoch = max(epoch, shown.Results[i].Epoch)
+		}
+	}
+	if w.epochs != nil && epoch > w.epochs[shown.Place] {
+		w.epochs[shown.Place] = epoch
+	}
+}

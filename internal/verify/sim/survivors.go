@@ -59,7 +59,7 @@ func (w *world) loadBeside(plan *wire.RestorePlan) {
 	for _, place := range slices.SortedFunc(maps.Keys(w.epochs), memory.Hash.Compare) {
 		epoch := r.owner(place).Epoch
 		if epoch < w.epochs[place] {
-			w.fail("restore: the acknowledged erase of epoch %d at %s is undone by a restore beside survivors", w.epochs[place], place)
+			w.fail("restore: the acknowledged or shown erase of epoch %d at %s is undone by a restore beside survivors", w.epochs[place], place)
 		}
 		cutOff = cutOff || uncut != nil && uncut.owner(place).Epoch > epoch
 	}
