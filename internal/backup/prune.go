@@ -52,6 +52,24 @@ func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	return eachAbandoned(b, e, spared, deleteSnapshots)
 }
 
+// DeleteParts frees the room of a backup that has been given up because its seal has failed.
+func DeleteParts(b Bucket, seal *wire.Task) error {
+	if err := checkOwner(b, seal.Stream); err != nil {
+		return err
+	}
+	if err := raiseMark(b, abandonedName(seal.Stream), seal.Backup); err != nil {
+		return err
+	}
+	var named []string
+	for _, part := range seal.Parts {
+		named = append(named, partPrefix(part))
+	}
+	return eachAbandoned(b, seal, seal.Backup-1, func(b Bucket, backup memory.Time, parts []string) error {
+		mayBePatch := func(folder string) bool { return !slices.Contains(named, folder) } // that is still being written
+		return deleteSnapshots(b, backup, slices.DeleteFunc(parts, mayBePatch))
+	})
+}
+
 func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(b Bucket, backup memory.Time, parts []string) error) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, as in deleteFolders

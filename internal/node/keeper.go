@@ -99,6 +99,8 @@ func (k kept) Lapsed() {
 
 func (k kept) Outvoted() { k.n.suspectClone() }
 
+func (k kept) SeesClone() bool { return k.n.reach.suspectAt != 0 }
+
 func (k kept) Stop(err error) bool {
 	k.n.stop(err)
 	return k.n.err != nil

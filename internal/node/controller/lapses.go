@@ -10,7 +10,7 @@ import (
 
 // A target that was put back, or a clone that a node has seen, leaves increments with a gap or a backup without
 // some parts. Only a new backup mends that, so the leader takes one, as an operator would. If the cause lasts,
-// the next one fails too. So the pause between them doubles, lest they fill the target.
+// the next one fails too. So the pause between them doubles, and a failed one is deleted, lest they fill the target.
 
 const (
 	firstRetakePause = 10 * time.Second
@@ -49,9 +49,19 @@ func (c *Controller) retakeIfLapsed(task *wire.Task, err error, now time.Duratio
 		return
 	}
 	c.retakes.want(now)
-	noneUnderWay := c.state.RestsOn(task.Newest)
-	if (noneUnderWay || lacksParts && c.state.SealFails()) && c.retakes.due(now, task.Target.Every()) {
-		c.Logger.Warn("the target lacks what was sent there, so the cluster takes a new backup", "error", err)
-		c.enqueue(&wire.Call{Verb: wire.TakeBackup}, now, func(wire.Reply) {})
+	mayBegin := c.state.RestsOn(task.Newest) || lacksParts && c.state.SealFails()
+	if !mayBegin || !c.retakes.due(now, task.Target.Every()) {
+		return
 	}
+	c.Logger.Warn("the target lacks what was sent there, so the cluster takes a new backup", "error", err)
+	c.enqueue(&wire.Call{Verb: wire.TakeBackup}, now, func(reply wire.Reply) {
+		if lacksParts && reply.Backups != nil && !c.state.RestsOn(task.Backup) {
+			c.deleteParts(task)
+		}
+	})
+}
+
+// deleteParts makes room for the backup that follows a failed seal. Whatever it leaves goes when the retention ends.
+func (c *Controller) deleteParts(seal *wire.Task) {
+	c.group.AtTarget(seal, func(b backup.Bucket) error { return backup.DeleteParts(b, seal) }, func(error, time.Duration) {})
 }

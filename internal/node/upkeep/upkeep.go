@@ -88,6 +88,8 @@ type Node interface {
 	Lapsed()
 	// Outvoted says that most nodes miss what this one has sent to the target.
 	Outvoted()
+	// SeesClone reports whether it has been outvoted, and has not found its peers' target since.
+	SeesClone() bool
 	// Stop ends the node if err is not nil, and reports whether it has ended.
 	Stop(err error) bool
 }

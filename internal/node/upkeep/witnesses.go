@@ -36,9 +36,37 @@ type witnesses struct {
 	dissenter wire.NodeID // has missed one, and is asked first until trustAt
 	disputed  memory.Time // the backup of that one
 	trustAt   time.Duration
-	missedBy  []wire.NodeID // since any peer last found one
+	poll      poll
 
 	looks int
+}
+
+// A poll follows a miss. It goes on past a peer that finds a dispatch, since that may share this node's clone.
+type poll struct {
+	missedBy, foundBy []wire.NodeID // by the last answer of each
+	lastFound         bool
+}
+
+func (p *poll) hasAnswered(id wire.NodeID) bool {
+	return slices.Contains(p.missedBy, id) || slices.Contains(p.foundBy, id)
+}
+
+// count takes the answer of one of so many peers. The poll ends once most nodes have missed a dispatch, or no longer can.
+func (p *poll) count(from wire.NodeID, found bool, peers int) (outvoted bool) {
+	answers := func(id wire.NodeID) bool { return id == from }
+	p.missedBy, p.foundBy = slices.DeleteFunc(p.missedBy, answers), slices.DeleteFunc(p.foundBy, answers)
+	p.lastFound = found
+	if found {
+		p.foundBy = append(p.foundBy, from)
+	} else {
+		p.missedBy = append(p.missedBy, from)
+	}
+	majority := wire.Majority(peers + 1)
+	outvoted = len(p.missedBy) >= majority
+	if outvoted || len(p.missedBy) == 0 || peers-len(p.foundBy) < majority {
+		*p = poll{}
+	}
+	return outvoted
 }
 
 // awaitWitness follows an object that has reached this node's target.
@@ -83,26 +111,23 @@ func (k *Keeper) askWitness(now time.Duration) {
 	k.ask(w.choose(peers, int(k.cfg.ID)+w.turn, now), false, now)
 }
 
-// choose has the others say whether a dissenter is right, until one of them contradicts it.
+// choose has the others say whether a dissenter is right. After each that contradicts it, the dissenter has its turn again.
 func (w *witnesses) choose(peers []wire.NodeID, turn int, now time.Duration) wire.NodeID {
-	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return slices.Contains(w.missedBy, id) })
+	others := slices.DeleteFunc(slices.Clone(peers), w.poll.hasAnswered)
+	polling := len(w.poll.missedBy) > 0 && len(others) > 0
+	disputing := now < w.trustAt && slices.Contains(peers, w.dissenter)
 	switch {
-	case len(w.missedBy) > 0 && len(others) > 0:
-		return others[turn%len(others)]
-	case now < w.trustAt && slices.Contains(peers, w.dissenter):
+	case disputing && (!polling || w.poll.lastFound):
 		return w.dissenter
+	case polling:
+		return others[turn%len(others)]
 	}
 	return peers[turn%len(peers)]
 }
 
-// countMiss follows a witness's second.
-func (k *Keeper) countMiss(by wire.NodeID) {
-	w := &k.witnesses
-	if !slices.Contains(w.missedBy, by) {
-		w.missedBy = append(w.missedBy, by)
-	}
-	if len(w.missedBy) >= wire.Majority(len(k.node.Neighbours())+1) {
-		w.missedBy = nil
+// countAnswer takes a witness's last word on a dispatch.
+func (k *Keeper) countAnswer(from wire.NodeID, found bool) {
+	if k.witnesses.poll.count(from, found, len(k.node.Neighbours())) {
 		k.node.Outvoted()
 	}
 }
@@ -132,10 +157,13 @@ func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Dur
 	}
 	if !said.Found {
 		k.dispute(from, now)
-		if said.Again {
-			k.countMiss(from)
+		switch {
+		case said.Again:
+			k.countAnswer(from, false)
 			k.endDispatch(false, now)
-		} else {
+		case k.node.SeesClone(): // it gives way, so the target has these writes from others, and a lapse would cost a backup
+			k.endDispatch(false, now)
+		default:
 			k.ask(from, true, now)
 		}
 		return
@@ -143,7 +171,8 @@ func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Dur
 	if w.agreed == nil {
 		w.agreed = map[wire.NodeID]memory.Time{}
 	}
-	w.agreed[from], w.missedBy = w.waiting[0].Since, nil
+	w.agreed[from] = w.waiting[0].Since
+	k.countAnswer(from, true)
 	trusted := now >= w.trustAt
 	if trusted || from == w.dissenter {
 		w.dissenter = 0
