@@ -119,6 +119,25 @@ func (t Tray) Send(b Bucket, parcel []Increment, present memory.Time, nonce uint
 	return err
 }
 
+// HasParcelSince reports whether the target has the parcel that the tray's node has sent last, or a later one of any backup.
+// Only a later one lets that go into a bundle.
+func (t Tray) HasParcelSince(b Bucket, last string) (bool, error) {
+	times, err := backupTimes(b)
+	if err != nil {
+		return false, err
+	}
+	for _, t.Backup = range slices.Backward(times) {
+		names, err := b.List(t.prefix())
+		if err != nil {
+			return false, err
+		}
+		if len(names) > 0 && slices.Max(names) >= incrementsPrefix(t.Backup, t.Stream)+last {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // fetchedParcels is how many are read at once.
 const fetchedParcels = 8
 

@@ -219,3 +219,21 @@ func TestTheStatusNamesTheLossOfOneParcelBetweenTwoBookmarks(t *testing.T) {
 		c.mendsLapse(earlier, mounts, 4)
 	}
 }
+
+func TestANodeThatRestartsStillLooksForItsLastParcel(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		for _, later := range []int{0, 3} {
+			c, target, _ := newClusterWithMounts(t, nodes)
+			c.wait(15 * time.Second)
+			c.putEachSecond("before", 1) // this moves the bookmark, and the next does not
+			c.wait(time.Second)
+			earlier := target.cloned()
+			c.putEachSecond("lost", 1)
+			c.wait(6 * time.Second)
+			c.bucket = earlier
+			c.upgrade()
+			c.putEachSecond("later", later)
+			c.mendsItself(earlier, uint64(3+later))
+		}
+	}
+}

@@ -19,6 +19,35 @@ type bookmark struct {
 	moveAt time.Duration
 }
 
+// savedBookmark is what a node keeps over a restart. The first release of store version 7 passes over the parcel.
+type savedBookmark struct {
+	backup.Bookmark
+	Parcel wire.Dispatch `json:"parcel,omitzero"` // the last that has arrived
+}
+
+// recallBookmark comes before the first parcel and the first look.
+func (k *Keeper) recallBookmark() {
+	if k.bookmark.left != nil {
+		return
+	}
+	var saved savedBookmark
+	k.node.Stop(k.node.Load(layout.NodeBookmark.Key(), &saved))
+	k.bookmark.left, k.sender.arrived, k.sender.recalled = &saved.Bookmark, saved.Parcel, true
+}
+
+func (k *Keeper) saveBookmark() {
+	k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), savedBookmark{*k.bookmark.left, k.sender.arrived}))
+}
+
+// hasLostRecalled is hasLost for a parcel from before a restart. The store may have missed later ones, so it must look before it sends another.
+func hasLostRecalled(b backup.Bucket, known wire.TargetIdentity, node wire.NodeID, last wire.Dispatch) bool {
+	if found, err := backup.Witness(b, known, &last); found || err != nil {
+		return false
+	}
+	later, err := backup.Tray{Stream: last.Stream, Node: node}.HasParcelSince(b, last.Name)
+	return !later && err == nil && hasLost(b, known, last)
+}
+
 // hasLost looks for a node's previous parcel, and notes a lapse if that is gone. A bookmark misses a short loss,
 // which would still keep a restore from using any later parcel. A failed look does not hold up the parcels.
 func hasLost(b backup.Bucket, known wire.TargetIdentity, previous wire.Dispatch) bool {
@@ -33,10 +62,7 @@ func (k *Keeper) moveBookmark(now time.Duration) {
 	if m.busy || order.Increments.Backup == 0 {
 		return
 	}
-	if m.left == nil {
-		m.left = new(backup.Bookmark)
-		k.node.Stop(k.node.Load(layout.NodeBookmark.Key(), m.left))
-	}
+	k.recallBookmark()
 	left := *m.left
 	if left.Stream != order.Stream.ID {
 		left = backup.Bookmark{Stream: order.Stream.ID}
@@ -48,10 +74,16 @@ func (k *Keeper) moveBookmark(now time.Duration) {
 		return
 	}
 	m.busy, m.lookAt = true, now+lookForBookmarkEvery
-	last, lapsed := k.sender.arrived, false
+	last, recalled, lapsed := k.sender.arrived, k.sender.recalled, false
 	k.node.AtTarget(order.Stream.Location, k.toCheck(order.Identity, now), func(b backup.Bucket) (err error) {
 		lapsed, err = left.Move(b, k.cfg.ID, next.Sent)
-		lapsed = lapsed || err == nil && last.Stream == left.Stream && hasLost(b, order.Identity, last)
+		switch {
+		case lapsed || err != nil || last.Stream != left.Stream:
+		case recalled:
+			lapsed = hasLostRecalled(b, order.Identity, k.cfg.ID, last)
+		default:
+			lapsed = hasLost(b, order.Identity, last)
+		}
 		return err
 	}, func(err error, _ time.Duration) {
 		if m.busy = false; lapsed {
@@ -60,7 +92,7 @@ func (k *Keeper) moveBookmark(now time.Duration) {
 		}
 		if err == nil && next != *m.left {
 			*m.left = next
-			k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), next))
+			k.saveBookmark()
 		}
 	})
 }

@@ -44,6 +44,7 @@ type sender struct {
 
 	arrived   wire.Dispatch // the last parcel that did, which stays unbundled
 	arrivedAt memory.Time
+	recalled  bool // that was before this start
 }
 
 // owing is a replica's share of that.
@@ -221,7 +222,9 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	s.sending, s.sentAt = present, now
 	nonce := k.cfg.Random.Uint64()
 	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
-	previous, lapsed := s.arrived, false
+	k.recallBookmark()
+	previous, recalled, lapsed := s.arrived, s.recalled, false
+	follows := previous.Stream == t.Stream
 	k.node.AtTarget(t.location, k.toCheck(t.identity, now), func(b backup.Bucket) error {
 		if err := backup.CheckRoom(b); err != nil {
 			return err
@@ -229,8 +232,11 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		for i := range parcel {
 			parcel[i].Changes = slices.Concat(changes[i]...)
 		}
+		lapsed = follows && recalled && hasLostRecalled(b, t.identity, t.Node, previous)
 		err := t.Send(b, parcel, present, nonce)
-		lapsed = err == nil && previous.Stream == t.Stream && hasLost(b, t.identity, previous)
+		if err == nil && follows && !recalled {
+			lapsed = hasLost(b, t.identity, previous)
+		}
 		return err
 	}, func(err error, now time.Duration) {
 		if err != nil && s.failure == nil {
@@ -242,7 +248,8 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		if lapsed {
 			k.node.Lapsed()
 		}
-		s.arrived, s.arrivedAt = sent, present
+		s.arrived, s.arrivedAt, s.recalled = sent, present, false
+		k.saveBookmark()
 		k.bundler.count(t, bytes)
 		for i, r := range members {
 			r.owing.sent(parcel[i].Span)
