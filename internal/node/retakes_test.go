@@ -72,3 +72,22 @@ func (l losesChildsParts) Swap(name string, old, data []byte) error {
 	}
 	return l.directory.Swap(name, old, data)
 }
+
+// The pulses of the one would otherwise clear the other, and they would take turns.
+func TestTwoNodesAtACloneDoNotHandEachOtherTheLead(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 5)
+	misled, clone := []wire.NodeID{1, 2}, target.cloned()
+	mounts[2] = clone
+	c.putEachSecond("alone", 8)
+	mounts[1] = clone
+	var leaders []wire.NodeID
+	for i := range 60 {
+		c.putEachSecond(fmt.Sprint(i, "-"), 1)
+		if leader := c.controlLeader(); leader != nil {
+			leaders = slices.Compact(append(leaders, leader.id))
+		}
+	}
+	if len(leaders) != 2 || slices.Contains(misled, leaders[1]) {
+		t.Errorf("nodes %v see the clone, and nodes %v have led the control group", misled, leaders)
+	}
+}

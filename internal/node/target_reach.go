@@ -10,6 +10,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// The control group's leader may share a node's clone. So its pulses count only once it would have given way too.
+const cloneSuspicion = 15 * time.Second
+
 // targetReach does the probes of an evidence.Reach.
 type targetReach struct {
 	evidence.Reach
@@ -21,7 +24,7 @@ type targetReach struct {
 	cutOff  bool
 
 	// A clone takes any probe. So a node that its peers have outvoted must also find a pulse
-	// from after this time, which is zero otherwise.
+	// from well after this time, which is zero otherwise.
 	suspectAt memory.Time
 
 	identifiedAt time.Duration // when a visit last found no copy, or zero after a failure
@@ -94,7 +97,7 @@ func (n *Node) probeTarget(order *wire.BackupOrder) {
 	n.atTarget(order.Stream.Location, order.Identity, func(b backup.Bucket) error {
 		err := backup.Probe(b, order.Stream.ID, n.cfg.ID)
 		if err == nil && suspectAt != 0 {
-			err = backup.CheckPulse(b, suspectAt.Add(wire.ClockSlack))
+			err = backup.CheckPulse(b, suspectAt.Add(cloneSuspicion))
 		}
 		return err
 	}, func(err error, now time.Duration) {
