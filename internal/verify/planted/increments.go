@@ -38,7 +38,7 @@ var incrementBugs = []bug{
 	{
 		name: "short-loss-goes-unnoticed", promise: check.Saved,
 		mistake: "A node does not look for its previous parcel, so the status stays sound beside a gap.",
-		edits:   []edit{{"node/upkeep/increments.go", `lapsed = err == nil && previous`, `lapsed = false && previous`}},
+		edits:   []edit{{"node/upkeep/increments.go", `if err == nil && follows && !recalled {`, `if false {`}},
 		test:    test{"node", "TestTheStatusNamesTheLossOfOneParcelBetweenTwoBookmarks"},
 	},
 	{
