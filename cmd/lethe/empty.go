@@ -9,12 +9,12 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// neverEmpty are the flags that name a key, a certificate, a place or an owner. Without one, a command runs unprotected,
-// elsewhere or for everybody. An empty value is what a script gives when its lookup has failed, so it must not mean that.
+// neverEmpty are the flags that name a key, a certificate, a place, an owner or a namespace. Without one, a command runs unprotected,
+// elsewhere or on everything. An empty value is what a script gives when its lookup has failed, so it must not mean that.
 var neverEmpty = []string{
 	"api-key", "join-key", "backup-key", "tls", "gateway-tls", "https-cert", "https-key",
 	"cluster", "endpoint", "join", "nodes", "peers", "target", "dir", "witness-dir", "embed-url", "hosts", "input",
-	"owner", "owner-prefix", "mcp-owner",
+	"owner", "owner-prefix", "mcp-owner", "namespace",
 }
 
 // refuseEmpty looks at the first place that sets each of those flags.

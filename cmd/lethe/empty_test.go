@@ -38,3 +38,11 @@ func TestAnEmptyVariableNeverMeansOff(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyVariableWidensNoErase(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, "lethe put -o ana -n prefs -k k --ttl 1d 1")
+	term.expect(2, "LETHE_ERASE_NAMESPACE= lethe erase -o ana --all", "LETHE_ERASE_NAMESPACE is empty")
+	term.expect(0, "lethe get -o ana -n prefs -k k")
+}
