@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"os/signal"
+	"syscall"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -8,11 +11,16 @@ import (
 
 func TestASignalLeavesNoErasedOwnerWithoutAReceipt(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []string{"INT", "TERM", "HUP"} {
-		t.Run(signal, func(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) { // under nohup, the command would inherit that
+		hangups := make(chan os.Signal, 1)
+		signal.Notify(hangups, syscall.SIGHUP)
+		t.Cleanup(func() { signal.Stop(hangups) })
+	}
+	for _, name := range []string{"INT", "TERM", "HUP"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			term := newTerminal(t)
-			twice := "kill -" + signal + " $(cat pid) && sleep 0.2 && kill -" + signal + " $(cat pid) && sleep 0.2"
+			twice := "kill -" + name + " $(cat pid) && sleep 0.2 && kill -" + name + " $(cat pid) && sleep 0.2"
 			erase := "lethe erase --all --keep-open --reference T-1 --owners "
 			term.expect(0, "seq -f a:%g 200 > owners")
 			term.expect(1, "echo $$ > pid; exec "+erase+"owners"+term.interposed(api.PathErase, 100, twice), "Erased 128 owners", "72 owners have no receipt. ")
