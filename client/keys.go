@@ -53,7 +53,7 @@ func (c *Client) WithCredential(credential wire.Credential) *Client {
 // CreateKey makes an API key. Only its digest leaves this process, so the secret
 // cannot be shown again. The first key must be an admin's, and closes the cluster.
 //
-// It waits a few seconds for every shard to know the key. If one is slow to, the
+// It waits a few seconds for every shard and any backup target to have the key. If one is slow, the
 // state is KeyWaiting. The secret also comes with ErrOutcomeUnknown, since the key
 // may be the first, and then nothing can be done without it.
 func (c *Client) CreateKey(ctx context.Context, spec KeySpec) (secret string, _ *KeyStatus, _ error) {

@@ -31,6 +31,8 @@ type journals struct {
 	ceiling wire.Ceiling
 	// restores counts those between a backup and this stream. It is zero unless all were of that backup.
 	restores int
+	// adoptions is the number of the stream's last one, if the journals must show that they have gone on since.
+	adoptions uint64
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
@@ -41,6 +43,34 @@ func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
 		}
 	}
 	return j, err
+}
+
+// heedAdoptions makes later reads refuse a journal that an adopted copy may have only in part. A cut shows that a restore has checked that.
+func (j *journals) heedAdoptions() (err error) {
+	if j.cut != nil {
+		return nil
+	}
+	j.adoptions, err = getOrZero[uint64](j.bucket, adoptionsName(j.stream))
+	if unusable(err) {
+		return fmt.Errorf("%w: %w", ErrGap, err)
+	}
+	return err
+}
+
+// checkAdopted comes before the marks and runs are listed. Only a shard's own next shipment shows what
+// a copy lacks of its journal, and a shard that is stopped makes none.
+func (j *journals) checkAdopted(shard wire.GroupID) error {
+	w := Watch{Journal: Journal{Stream: wire.Stream{ID: j.stream}, Last: Position{Shard: shard}}, Adoptions: j.adoptions}
+	if w.Adoptions == 0 {
+		return nil
+	}
+	end, err := w.tail(j.bucket)
+	if err != nil || end.adopted {
+		return err
+	}
+	return fmt.Errorf("%w: shard %d has sent nothing here since `lethe backup adopt`, so this copy may lack its erases. Bring that shard back if you can. "+
+		"Otherwise copy the folder %s from the former target into this one, and only then create an empty file %s",
+		ErrGap, shard, journalPrefix(j.stream, shard), w.flagName(adoptedFormat))
 }
 
 // One fetch takes so many runs at most, and stops at the run that brings so many notes.
@@ -110,6 +140,9 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 
 // runsAfter returns runs that hold all of a shard's notes after a position. Each adds some.
 func (j *journals) runsAfter(after Position) (needed []run, _ error) {
+	if err := j.checkAdopted(after.Shard); err != nil {
+		return nil, err
+	}
 	b, stream := j.bucket, j.stream
 	// Marks come first, so that they promise no run that was written meanwhile.
 	marks, err := listMarks(b, stream, after.Shard)

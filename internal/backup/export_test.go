@@ -31,3 +31,15 @@ func Claim(b Bucket, stream uint64) error {
 func CreateIn(b Bucket, stream uint64, name string, object []byte) error {
 	return fence{stream: stream, backup: 1}.create(b, name, object)
 }
+
+// ReadFamily reads the journals of a shard and its children, as a plan does.
+func ReadFamily(b Bucket, stream uint64, shard wire.GroupID) error {
+	j, err := openJournals(b, stream, 0)
+	if err == nil {
+		err = j.heedAdoptions()
+	}
+	if err != nil {
+		return err
+	}
+	return j.family(Position{Shard: shard}, func(Note) {})
+}

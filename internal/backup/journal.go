@@ -200,12 +200,23 @@ func (s *Shipment) Send(b Bucket) error {
 	}
 	// A child's journal exists, if empty, before any note sends a restore to it.
 	for i := 0; i < len(children) && err == nil; i++ {
-		err = s.mark(b, Position{Shard: children[i]})
+		err = s.beginChild(b, children[i])
 	}
 	if err != nil {
 		return err
 	}
 	return put()
+}
+
+// beginChild makes an empty journal. One that begins after its parent has gone on at an adopted copy can lack nothing there.
+func (s *Shipment) beginChild(b Bucket, child wire.GroupID) error {
+	w := s.Watch
+	w.Last = Position{Shard: child}
+	err := w.mark(b, w.Last)
+	if err == nil && w.Adoptions > 0 && s.found.adopted {
+		err = putJSON(b, w.flagName(adoptedFormat), true)
+	}
+	return err
 }
 
 // children returns the shards that were split off in these notes.

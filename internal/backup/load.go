@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -192,7 +191,7 @@ func (l *Loader) openRoute(planned wire.PlannedReach) error {
 		// All owners of the routes before are whole, so no later try goes back to one of those.
 		binary.BigEndian.PutUint32(next.Place[:], places.First)
 		clear(next.Place[4:])
-		next.Tally, next.Reach, next.Lack = l.tally, r.Reach, cmp.Or(next.Lack, r.lack(planned.Until))
+		next.Tally, next.Reach, next.Lack = l.tally, r.Reach, wire.WithLack(next.Lack, r.lack(planned.Until))
 		l.load.Parted = append(l.load.Parted, Note{Reach: &wire.Reach{Range: places, Until: r.Until}})
 	}
 	l.part = &partReader{route: r, places: places, index: idx}

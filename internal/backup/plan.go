@@ -28,21 +28,18 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 	if err != nil {
 		return nil, nil, err
 	}
+	choosesByTime := backup == 0 && until != 0
 	if backup, until, err = choose(b, kept, backup, until); err != nil {
 		return nil, nil, err
 	}
-	s, err := openSource(b, backup, claim, wire.Ceiling{}, 0)
-	if errors.Is(err, ErrMissing) && !slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup }) {
-		return nil, nil, fmt.Errorf("the target has no backup of exactly %s; give the time as it is listed, with its fraction of a second: %w", backup, err)
-	}
+	s, err := openChosen(b, kept, backup, claim)
 	if err != nil {
 		return nil, nil, err
 	}
-	if isBeingDeleted(kept, backup) {
-		return nil, nil, fmt.Errorf("backup %s is being deleted", backup)
-	}
-	if err := s.checkBases(backup); err != nil {
-		return nil, nil, err
+	if choosesByTime {
+		if err := s.checkPassedOver(kept, backup, until); err != nil {
+			return nil, nil, err
+		}
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
@@ -103,6 +100,21 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}
 	return plan, kept, err
+}
+
+// openChosen refuses a backup that cannot be the base of a restore.
+func openChosen(b Bucket, kept []wire.Backup, backup memory.Time, claim uint64) (*source, error) {
+	s, err := openSource(b, backup, claim, wire.Ceiling{}, 0)
+	if errors.Is(err, ErrMissing) && !slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup }) {
+		return nil, fmt.Errorf("the target has no backup of exactly %s; give the time as it is listed, with its fraction of a second: %w", backup, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isBeingDeleted(kept, backup) {
+		return nil, fmt.Errorf("backup %s is being deleted", backup)
+	}
+	return s, s.checkBases(backup)
 }
 
 // unmendedIn is for a part of a backup from before the mending of threads, and a note of its rules then or later.
@@ -184,7 +196,7 @@ func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire
 	for loader.Trial = true; ; {
 		load, err := loader.Step(b)
 		if err != nil || load.Next.Done {
-			plan.AddLack(load.Next.Lack)
+			plan.AddLacks(load.Next.Lack)
 			plan.FallBack(load.Next.Lack, plan.Backup)
 			return load.Next.Tally, err
 		}

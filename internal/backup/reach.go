@@ -44,6 +44,22 @@ func newestUntil(b Bucket, kept []wire.Backup, until memory.Time) (memory.Time, 
 	return 0, fmt.Errorf("the earliest time that the target can restore is %s", earliest)
 }
 
+// checkPassedOver refuses a time between the start of a restored cluster and the end of its first backup.
+// The backup before is another cluster's, so a restore from it would lack all writes of this one, and for good.
+func (s *source) checkPassedOver(kept []wire.Backup, chosen, until memory.Time) error {
+	at := slices.IndexFunc(kept, func(k wire.Backup) bool { return k.Complete && k.Time > chosen })
+	if at < 0 {
+		return nil
+	}
+	next, err := getOne[manifest](s.bucket, backupPrefix(kept[at].Time)+manifestName)
+	successor := slices.Index(s.successors, next.Stream)
+	if err != nil || successor < 0 || until < s.began[successor] {
+		return err
+	}
+	return fmt.Errorf("a restored cluster had begun by %s, and the earliest time that has its writes is %s; "+
+		"restore until then or, to leave out all of its writes, add --backup %s", until, next.end(), chosen)
+}
+
 // end is the time of the backup's last snapshot.
 func (m *manifest) end() (end memory.Time) {
 	for _, part := range m.Parts {

@@ -118,6 +118,7 @@ type source struct {
 	bases      []*manifest    // see readBases
 	lostBase   error          // why it has none of them
 	starts     [][]wire.Reach // of each successor, where its restore went beyond its base
+	began      []memory.Time  // of each successor, its first note
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -156,6 +157,9 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
 			return nil, err
 		}
+		if err := s.last.heedAdoptions(); err != nil {
+			return nil, err
+		}
 		if s.last.ceiling.At == 0 {
 			s.last.ceiling = ceiling
 		}
@@ -167,7 +171,9 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 			s.last.restores = i
 		}
 		var starts []wire.Reach
+		began := memory.LastTime
 		err := s.last.all(func(note Note) {
+			began = min(began, note.Time)
 			if s.laterNotes.add(note); note.Reach != nil {
 				starts = append(starts, *note.Reach)
 			}
@@ -175,7 +181,7 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 		if err != nil {
 			return nil, err
 		}
-		s.later, s.starts = append(s.later, s.last), append(s.starts, starts)
+		s.later, s.starts, s.began = append(s.later, s.last), append(s.starts, starts), append(s.began, began)
 	}
 	return s, checkCover(s.Parts)
 }

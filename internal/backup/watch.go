@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -76,6 +77,30 @@ func (w *Watch) check(b Bucket) (tail, error) {
 		}
 	}
 	return end, w.flagBehind(b, end)
+}
+
+// LastShipped returns the time of the last note that was shipped, or zero if the target has none to show, as when no backup needs it any more.
+func (w *Watch) LastShipped(b Bucket) (memory.Time, error) {
+	notes, err := getOne[[]Note](b, w.runName(w.Shipped, w.Shipped)) // most runs have one note, and a listing may be long
+	if unusable(err) {
+		notes, err = w.lastRun(b)
+	}
+	switch {
+	case unusable(err):
+		return 0, nil
+	case err != nil || len(notes) == 0:
+		return 0, err
+	}
+	return notes[len(notes)-1].Time, nil
+}
+
+func (w *Watch) lastRun(b Bucket) ([]Note, error) {
+	runs, err := listRuns(b, w.Stream.ID, w.Last.Shard)
+	at := slices.IndexFunc(runs, func(r run) bool { return r.last >= w.Shipped })
+	if err != nil || at < 0 {
+		return nil, err
+	}
+	return getOne[[]Note](b, runs[at].name)
 }
 
 // flagBehind writes the flag first, since the mark would hide the loss from the next look.

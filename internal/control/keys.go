@@ -189,6 +189,8 @@ func (m *Machine) keyStatus(id wire.KeyID) *wire.KeyStatus {
 		status.State, status.WaitingFor = wire.KeyWaiting, m.waitForShards(m.hasKeys, "log the change of keys")
 	case status.State == wire.KeyRevoked && m.owesKeys():
 		status.State, status.WaitingFor = wire.KeyWaiting, []string{"the backup target, so that no restore brings the key back; it opens nothing here any more"}
+	case m.owesKeys():
+		status.State, status.WaitingFor = wire.KeyWaiting, []string{"the backup target, so that a restore brings the key back; it works here already"}
 	}
 	return status
 }

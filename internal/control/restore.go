@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -57,6 +58,31 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 	b.Restore.UndoLeap = call.UndoLeap && m.mendsBackups()
 	b.Restore.Answers = call.Answers
 	b.order(func(o *wire.BackupOrder) { o.Closed = true })
+	return nil
+}
+
+// checkSameBackup is the leader's, before it logs a call. startRestore cannot tell a repeat from a call that adds or drops
+// the backup's name, since the plan puts its choice in place of what was asked for. The audit trail still has that.
+func (m *Machine) checkSameBackup(call *wire.BackupCall) *memory.Error {
+	r := m.backups.Restore
+	if call == nil || r == nil || r.State == wire.RestoreRefused {
+		return nil
+	}
+	for _, entry := range slices.Backward(m.trail) {
+		if entry.Action != wire.RestoreBackup || entry.Outcome != "ok" {
+			continue
+		}
+		var accepted wire.Call
+		err := json.Unmarshal(entry.Details, &accepted)
+		if err != nil || accepted.Backup == nil || accepted.Backup.Time == call.Time {
+			return nil
+		}
+		asked := "without --backup"
+		if named := accepted.Backup.Time; named != 0 {
+			asked = fmt.Sprint("with --backup ", named)
+		}
+		return memory.Errorf(memory.Conflict, "this cluster's restore from %s was started %s; repeat that command, or restore into a new cluster", r.Location, asked)
+	}
 	return nil
 }
 
@@ -227,7 +253,7 @@ func (m *Machine) addProgress(status *wire.RestoreStatus) {
 	for i := range m.shards {
 		progress := &m.shards[i].Backup
 		status.Add(progress.Tally)
-		status.AddLack(progress.Lack)
+		status.AddLacks(progress.Lack)
 		status.Replayed += progress.Replayed
 	}
 }

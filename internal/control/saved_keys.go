@@ -18,13 +18,13 @@ func (m *Machine) keysToSave() *wire.Keys {
 	return new(m.keys)
 }
 
-// owesKeys reports whether a restore could still bring back a key that has been revoked.
+// owesKeys reports whether a restore could still lack a new key, or bring back one that has been revoked.
 func (m *Machine) owesKeys() bool {
 	b := &m.backups
 	return b.Order.Stream.ID != 0 && b.State != "" && m.keysToSave() != nil && b.KeysSaved < m.keys.Revision
 }
 
-// KeysWanted returns what each voter is to have saved, which may be nothing, and whether a revocation waits for that.
+// KeysWanted returns what each voter is to have saved, which may be nothing, and whether a change waits for that.
 func (m *Machine) KeysWanted() (_ wire.KeysSaved, owed bool) {
 	b := &m.backups
 	if b.State != wire.TargetActive || m.floors.Store.Version < memory.RestoredKeys {

@@ -38,6 +38,11 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if err := m.checkIncrements(call.Backup); err != nil {
 		return nil, err
 	}
+	if call.Verb == wire.RestoreBackup {
+		if err := m.checkSameBackup(call.Backup); err != nil {
+			return nil, err
+		}
+	}
 	if call.Verb == wire.AdoptTarget {
 		return call, m.checkAdoption()
 	}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strings"
+
 	"cmp"
 	"time"
 
@@ -77,6 +79,23 @@ func (e *Extent) AddLack(lack string) {
 		e.Lacks = append(e.Lacks, lack)
 	case len(e.Lacks) == maxLacks:
 		e.Lacks = append(e.Lacks, "the writes of further gaps")
+	}
+}
+
+// A shard reports its lacks as one text, with a line for each.
+
+// WithLack adds one to such a text, unless it is empty.
+func WithLack(lines, lack string) string {
+	var e Extent
+	e.AddLacks(lines)
+	e.AddLack(lack)
+	return strings.Join(e.Lacks, "\n")
+}
+
+// AddLacks adds those of such a text.
+func (e *Extent) AddLacks(lines string) {
+	for lack := range strings.SplitSeq(lines, "\n") {
+		e.AddLack(lack)
 	}
 }
 

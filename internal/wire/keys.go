@@ -120,7 +120,7 @@ type KeyState string
 
 // The states of a key.
 const (
-	KeyWaiting KeyState = "waiting" // for shards to log that it was made, or revoked
+	KeyWaiting KeyState = "waiting" // for shards or the backup target to learn that it was made, or revoked
 	KeyActive  KeyState = "active"
 	KeyRevoked KeyState = "revoked"
 )

@@ -6,6 +6,8 @@
 
 **Cause.** `keyStatus` waits for the target only after a revocation.
 
-**Open.** No fix has been tried.
+**Fix.** A new key is `waiting` until the target has it, though it works at once.
 
-**Test.** `test_a_key_is_active_only_once_a_restore_would_have_it` is expected to fail.
+**Cost.** Making a key waits for the target, for 8 s at most.
+
+**Test.** `test_a_key_is_active_only_once_a_restore_would_have_it`.

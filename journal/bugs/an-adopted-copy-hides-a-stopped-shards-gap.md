@@ -6,6 +6,8 @@
 
 **Cause.** Only a shard's own next note shows that a copy lacks its evidence, and a stopped shard leaves none.
 
-**Open.** No fix has been tried.
+**Fix.** A plan reads a journal only if it has the flag of the stream's last adoption, which a shard leaves with its first shipment there. It looks for the flag before it lists the notes, since a survivor may ship in between. A shard that splits off later gets the flag from its parent, or else a loss in the middle of any later split would refuse the restore.
 
-**Test.** `test_an_adopted_copy_revives_no_erase_of_a_stopped_shard` is expected to fail.
+**Cost.** One more listing for each journal of a stream that has had an adoption. A copy that lacks nothing is refused too while a shard is stopped, since nothing tells the two apart. The refusal says how to complete the journal from the former target.
+
+**Test.** `test_an_adopted_copy_revives_no_erase_of_a_stopped_shard` and `TestEachJournalMustGoOnAtAnAdoptedCopyUnlessItBeginsThere`.

@@ -6,6 +6,8 @@
 
 **Cause.** `startRestore` takes a call without a backup for a repeat of any, and the plan overwrites the backup that was asked for with the one that it chose.
 
-**Open.** No fix has been tried.
+**Fix.** Before it logs the call, the leader compares its backup with that of the accepted call in the audit trail. A field for it in the restore's state would have changed a stored form.
 
-**Test.** `test_a_restore_of_a_named_backup_does_not_pass_for_one_with_increments` is expected to fail.
+**Cost.** None. If that call has left the trail, or was too long for it, the two still pass for the same.
+
+**Test.** `test_a_restore_of_a_named_backup_does_not_pass_for_one_with_increments`.

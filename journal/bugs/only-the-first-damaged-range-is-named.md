@@ -6,6 +6,8 @@
 
 **Cause.** A loader kept only its first lack, and one loader may read many ranges.
 
-**Open.** No fix has been tried.
+**Fix.** The checkpoint's text has a line for each lack, up to the limit of a result. Its stored form is the same.
 
-**Test.** `test_a_restore_names_each_range_with_a_damaged_bundle` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_restore_names_each_range_with_a_damaged_bundle`.

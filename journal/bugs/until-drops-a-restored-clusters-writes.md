@@ -6,6 +6,8 @@
 
 **Cause.** `newestUntil` passed over that backup for one of the cluster before, and nothing asked whether a successor had served by then.
 
-**Open.** No fix has been tried.
+**Fix.** The plan is refused if the backup that it passes over is of a restored cluster whose first note is no later than the time. The refusal names the earliest time that has those writes.
 
-**Test.** `test_a_restore_until_a_time_in_a_restored_clusters_first_backup_drops_no_write` is expected to fail.
+**Cost.** To restore the earlier cluster until such a time now takes `--backup` too.
+
+**Test.** `test_a_restore_until_a_time_in_a_restored_clusters_first_backup_drops_no_write`.

@@ -110,7 +110,8 @@ func (s *Shipper) read(f func(kv.Reader) error) (ok bool) {
 func (s *Shipper) journal() backup.Journal {
 	j := s.shard.State().Journal()
 	if j.Stream != s.stream {
-		s.stream, s.shipped, s.released, s.sight.seen, s.failure = j.Stream, 0, 0, 0, nil
+		s.stream, s.shipped, s.released, s.failure = j.Stream, 0, 0, nil
+		s.sight.seen, s.sight.asked = 0, 0
 	}
 	j.Shipped = max(j.Shipped, s.shipped)
 	return j

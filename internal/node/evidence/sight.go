@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -25,7 +26,8 @@ const (
 // A Lookout is shared by a node's Shippers.
 type Lookout struct {
 	latest   *Shipper
-	turn     int // of the outsider to tell next
+	latestAt memory.Time // when that shipped, by its log
+	turn     int         // of the outsider to tell next
 	tellAt   time.Duration
 	checking bool // for a shard of which the node has no replica
 }
@@ -43,6 +45,8 @@ type canvass struct {
 // sight is what a replica knows of its own target.
 type sight struct {
 	seen      uint64 // the highest note that it has looked for
+	asked     uint64 // the last note that a leader has asked about
+	undated   bool   // only its log has told it of the last shipment, as after a start, so that may be of any age
 	lookedAt  time.Duration
 	looking   bool
 	answering bool
@@ -94,7 +98,11 @@ func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 // Asked answers a leader's question.
 func (s *Shipper) Asked(from wire.NodeID, ask *wire.Sighting) {
 	w := s.watch()
-	if s.sight.answering || !w.On() || w.Stream.ID != ask.Stream {
+	if !w.On() || w.Stream.ID != ask.Stream {
+		return
+	}
+	s.sight.asked = ask.Note
+	if s.sight.answering {
 		return
 	}
 	s.sight.answering = true
@@ -108,7 +116,19 @@ func (s *Shipper) Asked(from wire.NodeID, ask *wire.Sighting) {
 	})
 }
 
-func (s *Shipper) saw(note uint64) { s.sight.seen, s.lookout.latest = max(s.sight.seen, note), s }
+// saw is for a shipment that has just been made.
+func (s *Shipper) saw(note uint64) {
+	s.sight.seen, s.sight.undated = max(s.sight.seen, note), false
+	s.lookout.latest, s.lookout.latestAt = s, s.shard.State().Time()
+}
+
+// dated is for one that may be old.
+func (s *Shipper) dated(at memory.Time) {
+	s.sight.undated = false
+	if l := s.lookout; l.latest == nil || at >= l.latestAt {
+		l.latest, l.latestAt = s, at
+	}
+}
 
 // Told takes an answer or, without a note, word of a target that is behind.
 func (s *Shipper) Told(from wire.NodeID, said *wire.Sighting, now time.Duration) {
@@ -150,7 +170,7 @@ func (s *Shipper) nextLookAt() time.Duration {
 		return sched.Never
 	case shipped > s.sight.seen:
 		return 0
-	case s.lookout.latest == s || s.sight.behind:
+	case s.lookout.latest == s || s.sight.behind || s.sight.undated:
 		return s.sight.lookedAt + lookOften
 	}
 	return s.sight.lookedAt + lookSeldom
@@ -177,14 +197,24 @@ func (s *Shipper) Tick(now time.Duration) {
 	if now < s.nextLookAt() {
 		return
 	}
-	if shipped := s.journal().Shipped; shipped > s.sight.seen {
-		s.saw(shipped)
-	}
 	w := s.watch()
+	s.learnOf(w.Shipped)
 	s.sight.looking = true
 	s.tellOutsider(w, now)
-	s.shard.AtTarget(w.Check, func(err error, now time.Duration) {
+
+	undated, shippedAt := s.sight.undated, memory.Time(0)
+	look := func(b backup.Bucket) error {
+		err := w.Check(b)
+		if err == nil && undated {
+			shippedAt, err = w.LastShipped(b)
+		}
+		return err
+	}
+	s.shard.AtTarget(look, func(err error, now time.Duration) {
 		s.sight.looking, s.sight.lookedAt, s.sight.behind = false, now, errors.Is(err, backup.ErrBehind)
+		if err == nil && undated {
+			s.dated(shippedAt)
+		}
 		if !s.sight.behind {
 			return
 		}
@@ -196,6 +226,18 @@ func (s *Shipper) Tick(now time.Duration) {
 			}
 		}
 	})
+}
+
+// learnOf takes how far the log says that the journal has been shipped.
+func (s *Shipper) learnOf(shipped uint64) {
+	switch {
+	case shipped <= s.sight.seen:
+	case shipped <= s.sight.asked:
+		s.saw(shipped)
+	default:
+		mayBeLatest := s.shard.State().Time() >= s.lookout.latestAt
+		s.sight.seen, s.sight.undated = shipped, mayBeLatest
+	}
 }
 
 func wordOfLoss(w *backup.Watch) *wire.Sighting {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 from datetime import UTC, datetime
@@ -26,7 +27,6 @@ def now() -> str:
     return datetime.now(UTC).isoformat()
 
 
-@open_bug
 def test_an_adopted_copy_revives_no_erase_of_a_stopped_shard(tmp_path: Path) -> None:
     c, target = Cluster(nodes=5, shards=10), tmp_path / "target"
     c.put("ana", "secret")
@@ -44,10 +44,15 @@ def test_an_adopted_copy_revives_no_erase_of_a_stopped_shard(tmp_path: Path) -> 
     c = Cluster()
     done = c.try_cli("restore", target, lost_at())
     promise(done.returncode or not c.get("ana", "secret"), "the restore has undone a confirmed erase")
-    assert "the evidence has a gap" in done.stderr
+
+    while done.returncode:  # the operator follows each refusal
+        advice = re.search(r"copy the folder (\S+) from .* empty file (\S+)", done.stderr)
+        assert advice
+        sh(f"cp -a former/{advice[1]}. target/{advice[1]} && touch target/{advice[2]}")
+        done = c.try_cli("restore", target, lost_at())
+    assert not c.get("ana", "secret")
 
 
-@open_bug
 def test_a_target_that_is_put_back_is_noticed_after_a_restart(tmp_path: Path) -> None:
     c, target = Cluster(shards=32), tmp_path / "target"
     c.cli("backup", target)
@@ -75,7 +80,6 @@ def test_a_restore_keeps_a_batch_that_moves_a_memory_whole(tmp_path: Path) -> No
     promise({"old", "new"} & set(restored(target).keys("ana")), "the memory is there under neither name")
 
 
-@open_bug
 def test_a_restore_until_a_time_in_a_restored_clusters_first_backup_drops_no_write(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.cli("backup", target)
@@ -100,7 +104,6 @@ def test_a_restore_until_a_time_in_a_restored_clusters_first_backup_drops_no_wri
         assert c.get("ana", "second")
 
 
-@open_bug
 @pytest.mark.parametrize("named_first", [True, False])
 def test_a_restore_of_a_named_backup_does_not_pass_for_one_with_increments(tmp_path: Path, named_first: bool) -> None:
     c, target = Cluster(), tmp_path / "target"
@@ -114,7 +117,6 @@ def test_a_restore_of_a_named_backup_does_not_pass_for_one_with_increments(tmp_p
     c.cli("restore", target, lost_at(), *first)
 
 
-@open_bug
 def test_a_restore_names_each_range_with_a_damaged_bundle(tmp_path: Path) -> None:
     c, target = Cluster(shards=4), tmp_path / "target"
     c.cli("backup", target)
@@ -132,7 +134,6 @@ def test_a_restore_names_each_range_with_a_damaged_bundle(tmp_path: Path) -> Non
     promise(len(verified["lacks"]) == len(result["lacks"]) == 2, f"they name {verified['lacks']} and {result['lacks']}")
 
 
-@open_bug
 def test_a_key_is_active_only_once_a_restore_would_have_it(tmp_path: Path) -> None:
     c = Cluster()
     c.cli("backup", tmp_path / "target")

@@ -13,8 +13,17 @@ var copyBugs = []bug{
 	{
 		name: "adoption-hides-its-gap", promise: check.Gone,
 		mistake: "An adopted copy that has missed the last erases looks complete.",
-		edits:   []edit{{"store/shard/backup.go", `order.Adoptions != w.Adoptions`, `false`}},
-		test:    test{"node", "TestAnAdoptedCopyBringsBackNothingThatItHasMissed"},
+		edits: []edit{
+			{"store/shard/backup.go", `order.Adoptions != w.Adoptions`, `false`},
+			{"backup/evidence.go", `err != nil || end.adopted`, `err != nil || end.adopted || true`},
+		},
+		test: test{"node", "TestAnAdoptedCopyBringsBackNothingThatItHasMissed"},
+	},
+	{
+		name: "stopped-shard-hides-its-gap", promise: check.Gone,
+		mistake: "A journal that has not gone on at an adopted copy looks complete.",
+		edits:   []edit{{"backup/evidence.go", `err != nil || end.adopted`, `err != nil || end.adopted || true`}},
+		test:    test{"backup", "TestEachJournalMustGoOnAtAnAdoptedCopyUnlessItBeginsThere"},
 	},
 	{
 		name: "leader-alone-vouches-for-the-target", promise: check.Gone,
