@@ -355,6 +355,28 @@ async def test_a_turn_without_its_context_is_guarded_though_the_caller_knows_an_
 
 
 @on_a_loop
+async def test_a_worker_that_an_ended_turn_has_started_is_held_to_later_turns(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    async def work():
+        await adk.memory.add_memory(**adk.user, memories=[entry(await job, "again")])
+
+    async def begin():
+        await adk.say(session := await adk.create("older"), "Hello")
+        return session, asyncio.create_task(work())
+
+    adk, job = Adk(lethe, owner), asyncio.Future()
+    await adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "health")])
+    _older, worker = await asyncio.create_task(begin())
+    await adk.say(_trip := await adk.create(), "Hello")
+    [recalled] = await adk.recall(SECRET)
+    other.erase_key(adk.owner, ["adk", "app", "memories"], "health")
+    job.set_result(recalled)
+    with pytest.raises(StaleSessionError):
+        await worker
+
+
+@on_a_loop
 async def test_an_event_outside_the_window_that_was_read_is_taken_once(lethe, other, owner):
     from google.adk.sessions.base_session_service import GetSessionConfig
 

@@ -2,7 +2,7 @@
 
 The memory service finds its turn in context variables. An app can lose those, as by taking each event in a task of its
 own. So a call also belongs to each of the user's turns in this process that its context is too old to know of.
-A call that knows of a turn is spared those that have surely kept their contexts, as in parallel requests.
+A call within a turn is spared those that have surely kept their contexts, as in parallel requests.
 """
 
 import asyncio
@@ -63,8 +63,11 @@ class Visit:
 
     def has_kept_its_context(self) -> bool:
         """One task has read it, has made all its appends, and still runs. So its calls know of it."""
-        task = self.home() if self.home and self.appended_at else None
-        return task is not None and not task.done()
+        return bool(self.home and self.appended_at) and not self.has_ended()
+
+    def has_ended(self) -> bool:
+        """False if that is unknown, since several tasks have appended."""
+        return self.home is not None and ((task := self.home()) is None or task.done())
 
 
 class _Presence:
@@ -104,7 +107,7 @@ def possible_callers(is_of_user: Callable[[Visit], bool]) -> list[Visit]:
     under_way = [each for each in present if (each.appended_at or each.began) > recent]
     own = [each for each in under_way if each in known]
     later = [each for each in under_way if each not in known and each.began > known_until and is_of_user(each)]
-    if any(each.appended_at for each in own):
+    if any(each.appended_at and not each.has_ended() for each in own):  # or else it may be a worker of all turns
         later = [each for each in later if not each.has_kept_its_context()]
     return own + later
 
