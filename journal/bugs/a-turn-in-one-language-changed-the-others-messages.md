@@ -6,7 +6,7 @@ A step that changed one field of an order rounded its 64-bit id. A tool's argume
 **Cause.** A step serializes each item of a list that it has changed, and the other language's bytes never matched. So all were saved again, as far as this language could read them.
 
 **Fix.** An item keeps its stored bytes if it equals what those bytes load as. A subgraph's first values are compared with the root's.
-JavaScript compares the objects too, since its JSON has one text for `Infinity` and `null`. It notes each integer that it has rounded, and throws before it would save one.
+JavaScript compares the objects too, since its JSON has one text for `Infinity` and `null`. It notes each integer that it has rounded, and [saves its digits](a-long-integer-stopped-both-languages.md).
 The readers now keep a leading U+FEFF, take a very large number for a float, take a missing count of tokens for 0, and undo LangChain.js's escape of the key `lc`.
 
 **Rejected.** Reading a `bigint`. LangGraph.js's serializer cannot write one, and `JSON.stringify` throws on a message that has one.
@@ -17,4 +17,4 @@ The readers now keep a leading U+FEFF, take a very large number for a float, tak
 
 **Still open.** A `DeltaChannel`'s snapshot is a single item, so JavaScript writes all of it anew.
 
-**Tests:** the last five of `saver-with-python.test.js`.
+**Tests:** those on messages and values in `saver-with-python.test.js`.

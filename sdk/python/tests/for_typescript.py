@@ -22,8 +22,11 @@ graphs["sending"] = (
     .add_conditional_edges(START, lambda _: [Send("echo", "one"), Send("echo", "two")])
     .compile(checkpointer=saver, interrupt_before=["echo"])
 )
-paying = chat(lambda _: say(f"pay? {interrupt('pay?')}"), lambda _: say(f"receipt? {interrupt('receipt?')}"))
-graphs["paying"] = chat(paying.compile()).compile(checkpointer=saver)
+asks = [lambda _, text=text: say(f"{text} {interrupt(text)}") for text in ("pay?", "receipt?", "news?")]
+graphs["paying"] = chat(chat(*asks[:2]).compile()).compile(checkpointer=saver)
+graphs["three"] = chat(chat(*asks).compile()).compile(checkpointer=saver)
+keeping = chat(lambda _: say(interrupt("pay?") + interrupt("receipt?"))).compile(checkpointer=True)
+graphs["keeping"] = chat(keeping).compile(checkpointer=saver)
 
 
 def joining(defer):

@@ -3,6 +3,7 @@
 import { dev, newOwner, openBug } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
@@ -258,6 +259,48 @@ test("the other language reruns a step only until it has an answer", async () =>
   }
 });
 
+/** Gives, for each language, a call that answers with the same graph, as a run of that id. */
+const answering = (name, graph) => [
+  (id, resume, run = randomUUID()) =>
+    graph.invoke(new Command({ resume }), { ...on(id), runId: run, durability: "exit" }).then(texts, String),
+  (id, resume, run = randomUUID()) =>
+    python(
+      `texts(graphs["${name}"].invoke(Command(resume="${resume}"), on("${id}") | {"run_id": "${run}"}, durability="exit"))`,
+    ),
+];
+
+test("a step stays with its language after a delete of the run that answered first", async () => {
+  const ask = (question) => () => say(`${question} ${interrupt(question)}`);
+  const graph = chat([chat(["pay?", "receipt?", "news?"].map(ask)).compile()]).compile({ checkpointer: saver });
+  const languages = answering("three", graph);
+  for (const [first, other] of [languages, languages.toReversed()]) {
+    const [id, run] = [newId(), randomUUID()];
+    await graph.invoke(say("book it"), on(id));
+    await first(id, "no", run);
+    await first(id, "yes");
+    await python(`saver.of("${id.split("/")[0]}").delete_for_runs(["${run}"])`);
+    assert.match(String(await other(id, "gladly")), /ConflictError.*earlier question/);
+    assert.deepEqual(await first(id, "gladly"), ["book it", "pay? no", "receipt? yes", "news? gladly"]);
+  }
+});
+
+test("a subgraph that keeps its answers across updates stays with its language", async () => {
+  const keeping = chat([() => say(interrupt("pay?") + interrupt("receipt?"))]).compile({ checkpointer: true });
+  const graph = chat([keeping]).compile({ checkpointer: saver });
+  const languages = answering("keeping", graph);
+  for (const [first, other] of [languages, languages.toReversed()]) {
+    const id = newId();
+    await graph.invoke(say("book it"), on(id));
+    await first(id, "no");
+    for (const note of ["a note", "another"]) await graph.updateState(on(id), say(note), START);
+    assert.match(String(await other(id, ", yes")), /ConflictError.*earlier question/);
+    assert.equal((await first(id, ", yes")).at(-1), "no, yes");
+    await graph.invoke(say("and another trip"), on(id));
+    await graph.updateState(on(id), say("a note"), START);
+    assert.doesNotMatch(String(await other(id, "no")), /Error/);
+  }
+});
+
 const ODD_MESSAGES = `[
   ToolMessage("", tool_call_id="1", id="set", artifact={"seats": {12}, "far": float("inf"), 5: 1.0}),
   ToolMessage("", tool_call_id="2", id="bytes", artifact=b"\\x89PNG"),
@@ -275,6 +318,18 @@ test("JavaScript's turns leave Python's messages as they are, also through a sub
   assert.equal(texts(state)[2][0], "\ufeff");
   assert.ok(await startsWithOddMessages(id));
   const graph = chat([waiting]).compile({ checkpointer: saver });
+  await graph.invoke(say("book it"), on(id));
+  assert.equal(texts(await graph.invoke(new Command({ resume: "yes" }), on(id))).at(-1), "yes");
+  assert.ok(await startsWithOddMessages(id));
+});
+
+test("so does a subgraph that has ended beside a node that waits", async () => {
+  const id = newId();
+  await python(`texts(graphs["plain"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
+  const graph = chat([chat().compile()])
+    .addNode("waiting", () => say(interrupt("sure?")))
+    .addEdge(START, "waiting")
+    .compile({ checkpointer: saver });
   await graph.invoke(say("book it"), on(id));
   assert.equal(texts(await graph.invoke(new Command({ resume: "yes" }), on(id))).at(-1), "yes");
   assert.ok(await startsWithOddMessages(id));
@@ -310,10 +365,43 @@ test("JavaScript never saves an integer that it has rounded", async () => {
   const quoting = changing(({ value }) => ({ said: `1234567890123456789 at ${value.time + 1}` }));
   assert.equal((await quoting.invoke({ said: "go" }, on(id))).said, "1234567890123456789 at 1700000000001");
   for (const durability of ["sync", "async", "exit"]) {
-    const paying = changing(({ value }) => ({ value: { ...value, paid: true } }));
-    await assert.rejects(paying.invoke({ said: "pay" }, { ...on(id), durability }), /rounds to 1234567890123456800/);
+    const paying = changing(({ value }) => ({ value: { ...value, paid: durability } }));
+    await paying.invoke({ said: "pay" }, { ...on(id), durability });
+    assert.deepEqual(await python(`[str(${valueIn(id)}[name]) for name in ("id", "paid")]`), [
+      "1234567890123456789",
+      durability,
+    ]);
   }
-  assert.equal(await python(`str(${valueIn(id)}["id"])`), "1234567890123456789");
+  await quoting.updateState(on(id), { value: [(await quoting.getState(on(id))).values.value.id] });
+  assert.equal(await python(`str(${valueIn(id)})`), "[1234567890123456789]");
+});
+
+const lookup = (...ids) => `[ToolMessage("", tool_call_id="1", artifact=[${ids}])]`;
+
+test("a long integer in a message passes through a subgraph that asks", async () => {
+  const [id, graph] = [
+    newId(),
+    chat([chat([() => say(interrupt("pay?"))]).compile()]).compile({ checkpointer: saver }),
+  ];
+  await python(`texts(graphs["plain"].invoke({"messages": ${lookup("2**60 + 1")}}, on("${id}")))`);
+  await graph.invoke(say("book it"), on(id));
+  assert.equal(texts(await graph.invoke(new Command({ resume: "yes" }), on(id))).at(-1), "yes");
+  assert.ok(await python(`saver.get(on("${id}"))["channel_values"]["messages"][0].artifact == [2**60 + 1]`));
+});
+
+test("integers that round to one number are never taken for each other", async () => {
+  const id = newId();
+  const run = (change) =>
+    changing(({ value }) => ({ value: change(value) })).invoke({ said: "go" }, { ...on(id), durability: "exit" });
+  const left = () => python(`[each["id"] - 2**60 for each in ${valueIn(id)}]`);
+  await python(`save(saver, on("${id}"), value=[{"id": 2**60 + i} for i in (1, 2, 3, 4)])`);
+  await run((queue) => queue.slice(1).reverse());
+  assert.deepEqual(await left(), [4, 3, 2]);
+  await assert.rejects(
+    run((queue) => structuredClone(queue.slice(1))),
+    /rounds to one number/,
+  );
+  assert.deepEqual(await left(), [4, 3, 2]);
 });
 
 test("Python's turns leave JavaScript's messages as they are, whatever their numbers", async () => {

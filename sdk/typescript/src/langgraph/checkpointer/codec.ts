@@ -4,9 +4,10 @@ import { Buffer } from "node:buffer";
 import { deflateSync, inflateSync } from "node:zlib";
 import type { SerializerProtocol } from "@langchain/langgraph-checkpoint";
 import { Encoder } from "@msgpack/msgpack";
+import { hasRoundedInteger, LongIntegers } from "./integers.js";
 import * as messages from "./messages.js";
 import { decode } from "./msgpack.js";
-import { PYTHON_TYPES, type Rounded } from "./python.js";
+import { PYTHON_TYPES } from "./python.js";
 
 /** An object as a serializer has written it. */
 export type Typed = [type: string, data: Uint8Array];
@@ -23,24 +24,24 @@ export class Codec {
   constructor(
     private readonly serde: SerializerProtocol,
     private readonly isStock: boolean,
-    private readonly rounded: Rounded = new Set(),
+    private readonly integers = new LongIntegers(),
   ) {}
 
-  /** Gives one that notes there which of Python's integers it has rounded. */
-  noting(rounded: Rounded): Codec {
-    return new Codec(this.serde, this.isStock, rounded);
+  /** Gives one that notes there the long integers that it reads. */
+  noting(integers: LongIntegers): Codec {
+    return new Codec(this.serde, this.isStock, integers);
   }
 
-  /** Throws if an item would store such a number in place of Python's. */
-  refuseRounded(items: Typed[]): void {
-    if (this.rounded.size === 0) return;
-    const refuse = (_: string, value: unknown) => {
-      if (typeof value !== "number" || !this.rounded.has(value)) return value;
-      throw new RangeError(
-        `Python has saved an integer that JavaScript rounds to ${value}; run this step in Python, or keep it as a text`,
-      );
-    };
-    for (const [type, data] of items) if (type === "json") JSON.parse(utf8.decode(data), refuse);
+  /** Gives an item as it must be stored, with Python's integers in place of the rounded ones. */
+  exact(item: Typed): Typed {
+    if (!this.integers.hasRounded || item[0] !== "json") return item;
+    return ["json", Buffer.from(this.integers.restoredIn(utf8.decode(item[1])))];
+  }
+
+  /** Tells whether a stored item may hold more than the object that it loads as. */
+  loadsInPart([type, data]: Typed): boolean {
+    if (type !== "json") return this.isPythons(type);
+    return this.integers.hasRounded && hasRoundedInteger(utf8.decode(data));
   }
 
   async dump(value: unknown): Promise<Typed> {
@@ -56,7 +57,7 @@ export class Codec {
 
   async load([type, data]: Typed): Promise<unknown> {
     if (isNothing(type, data)) return undefined; // as an older saver stored it
-    if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data, this.rounded);
+    if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data, this.integers);
     return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
   }
 
@@ -69,7 +70,12 @@ export class Codec {
   }
 
   loadAll(items: Typed[]): Promise<unknown[]> {
-    const quickly = ([type, data]: Typed) => (type === "json" ? messages.load(utf8.decode(data)) : undefined);
+    const quickly = ([type, data]: Typed) => {
+      if (type !== "json") return undefined;
+      const json = utf8.decode(data);
+      this.integers.readAllIn(json);
+      return messages.load(json);
+    };
     return this.#mapAll<Typed, unknown>(items, quickly, (item) => this.load(item));
   }
 

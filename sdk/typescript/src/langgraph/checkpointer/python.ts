@@ -4,47 +4,41 @@ import { Buffer } from "node:buffer";
 import * as messages from "@langchain/core/messages";
 import { DeltaSnapshot } from "@langchain/langgraph-checkpoint";
 import { ExtData, type ExtensionCodecType } from "@msgpack/msgpack";
+import type { LongIntegers } from "./integers.js";
 import { decode } from "./msgpack.js";
 
 const [NUMPY_ARRAY, DELTA_SNAPSHOT] = [6, 7];
 
 type Fields = Record<string, unknown>;
 
-/** The numbers that integers beyond 2^53 were read as. */
-export type Rounded = Set<number>;
-
 const BYTE_ORDER_MARK = "\ufeff";
 
-const extensions = (rounded: Rounded): ExtensionCodecType<undefined> => ({
+const extensions = (integers: LongIntegers): ExtensionCodecType<undefined> => ({
   tryToEncode: () => null,
   decode(data, code) {
-    if (code === DELTA_SNAPSHOT) return new DeltaSnapshot(unpack(data, rounded));
+    if (code === DELTA_SNAPSHOT) return new DeltaSnapshot(unpack(data, integers));
     if (code >= NUMPY_ARRAY)
       throw new TypeError(`the thread has a Python object of kind ${code}, such as an array of NumPy`);
-    return instance(...(unpack(data, rounded) as [string, string, unknown]));
+    return instance(...(unpack(data, integers) as [string, string, unknown]));
   },
 });
 
-function unpack(data: Uint8Array, rounded: Rounded): unknown {
+function unpack(data: Uint8Array, integers: LongIntegers): unknown {
   const bytes = new Uint8Array(data); // a copy, since those of a value would be views of them
-  const value = decode(bytes, { extensionCodec: extensions(rounded), useBigInt64: true });
+  const value = decode(bytes, { extensionCodec: extensions(integers), useBigInt64: true });
   // The library drops that mark from the start of a long text.
   const hasMark = Buffer.from(bytes.buffer).includes(BYTE_ORDER_MARK);
-  return mended(value, hasMark ? decode(bytes, { rawStrings: true }) : undefined, rounded);
+  return mended(value, hasMark ? decode(bytes, { rawStrings: true }) : undefined, integers);
 }
 
 /** Makes numbers of its bigints, in place. Raw is the same value with bytes for its texts, if those are needed. */
-function mended(value: unknown, raw: unknown, rounded: Rounded): unknown {
+function mended(value: unknown, raw: unknown, integers: LongIntegers): unknown {
   if (typeof value === "string" && raw instanceof Uint8Array) return Buffer.from(raw).toString();
-  if (typeof value === "bigint") {
-    const number = Number(value);
-    if (String(number) !== String(value)) rounded.add(number);
-    return number;
-  }
+  if (typeof value === "bigint") return integers.read(String(value));
   const isPlain = Array.isArray(value) || (!!value && Object.getPrototypeOf(value) === Object.prototype);
   if (!isPlain) return value;
   const [parts, rawParts] = [value as Fields, raw instanceof ExtData ? undefined : (raw as Fields | undefined)];
-  for (const key of Object.keys(parts)) parts[key] = mended(parts[key], rawParts?.[key], rounded);
+  for (const key of Object.keys(parts)) parts[key] = mended(parts[key], rawParts?.[key], integers);
   return value;
 }
 
@@ -72,7 +66,7 @@ function message(name: string, fields: Fields): unknown {
   return make ? new make(Object.fromEntries(given)) : fields;
 }
 
-export const PYTHON_TYPES = new Map<string, (data: Uint8Array, rounded: Rounded) => unknown>([
+export const PYTHON_TYPES = new Map<string, (data: Uint8Array, integers: LongIntegers) => unknown>([
   ["msgpack", unpack],
   ["null", () => null],
   ["bytearray", (data) => new Uint8Array(data)],

@@ -143,8 +143,7 @@ export class LetheSaver extends BaseCheckpointSaver {
     if (call?.purpose === "state") await this.#checkNested(call, thread, head);
     if (head && found) {
       if (!(ns || id) || !thread.known.anchor) thread.known.anchor = nameIn(head.record);
-      if (begins && resumes) await answers.claim(thread, head, tagOf(config));
-      if (begins && reruns) await answers.check(thread, head);
+      if (begins && (resumes || reruns)) await answers.claim(thread, head, tagOf(config), resumes);
       return found;
     }
     await this.#template?.checkNoNamesake(this.client, thread.owner, thread.namespace);

@@ -11,8 +11,8 @@ import type * as t from "../../types.js";
 import { currentGuard } from "../current.js";
 import { type Codec, pack, unpack } from "./codec.js";
 import { asSaved, emptied, type Fields, RUN, type Stored } from "./fields.js";
+import { LongIntegers } from "./integers.js";
 import type { Place } from "./placement.js";
-import type { Rounded } from "./python.js";
 import type { Value } from "./values.js";
 import { Visit } from "./visits.js";
 
@@ -61,7 +61,7 @@ class Known {
   readonly last = new Map<string, Parent>();
   /** By graph and checkpoint, the channels that each record of writes is for. */
   readonly writes = new Map<string, Map<string, string[]>>();
-  readonly rounded: Rounded = new Set();
+  readonly integers = new LongIntegers();
   /** The guard knows nothing of expiry. So a save without a parent needs the run's latest checkpoint to live. */
   anchor?: t.Check;
 }
@@ -97,7 +97,7 @@ export class Thread {
     this.visit = guard && new Visit(client, guard, owner, this.namespace);
     const threads = (guard && knownByRun.get(guard)) ?? new Map<string, Known>();
     this.known = threads.get(this.key) ?? new Known();
-    this.codec = codec.noting(this.known.rounded);
+    this.codec = codec.noting(this.known.integers);
     if (guard) knownByRun.set(guard, threads.set(this.key, this.known));
   }
 

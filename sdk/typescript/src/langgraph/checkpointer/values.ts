@@ -5,6 +5,7 @@
 
 import { Buffer } from "node:buffer";
 import { isDeepStrictEqual } from "node:util";
+import { BaseMessage } from "@langchain/core/messages";
 import { nameOf } from "../../guard/notes.js";
 import type * as t from "../../types.js";
 import type { Codec, Typed } from "./codec.js";
@@ -39,8 +40,17 @@ export const inline = (entry: Entry, items: Typed[]): Value => ({
   stepsBytes: [],
 });
 
+/** The items that objects were loaded from, where those may hold more. */
+const origins = new WeakMap<object, Typed>();
+
+/** For each such item, an object that no node can reach, and the text that it would be saved as. */
+const copies = new WeakMap<Typed, { object: unknown; text: string }>();
+
 export async function load(codec: Codec, { entry, items }: Value): Promise<unknown> {
   const loaded = await codec.loadAll(items);
+  loaded.forEach((object, i) => {
+    if (object instanceof Object && codec.loadsInPart(items[i]!)) origins.set(object, items[i]!);
+  });
   return entry.list ? loaded : loaded[0];
 }
 
@@ -48,33 +58,48 @@ export async function load(codec: Codec, { entry, items }: Value): Promise<unkno
 export async function dump(codec: Codec, value: unknown, source?: Value): Promise<Value> {
   const list = Array.isArray(value) && typeof value[0] !== "number";
   const objects = list ? (value.slice() as unknown[]) : [value];
-  let items = await codec.dumpAll(objects);
-  if (source?.items.some(([type]) => codec.isPythons(type))) items = await keep(codec, objects, items, source.items);
-  codec.refuseRounded(items);
-  return inline({ list }, items);
+  const items = await codec.dumpAll(objects);
+  if (source?.items.some((item) => codec.loadsInPart(item)))
+    return inline({ list }, await keep(codec, objects, items, source.items));
+  const exact = items.map((item) => codec.exact(item));
+  return inline({ list }, exact);
 }
 
-/** For each item of Python's that a run holds, an object that no node can reach, and the text that it would be saved as. */
-const copies = new WeakMap<Typed, { object: unknown; text: string }>();
-
 async function keep(codec: Codec, objects: unknown[], items: Typed[], stored: Typed[]): Promise<Typed[]> {
-  const unread = stored.filter((item) => codec.isPythons(item[0]) && !copies.has(item));
+  const own = objects.map((object) => origins.get(object as object));
+  await makeCopies(codec, [...stored, ...own.filter((item) => item !== undefined)]);
+  const byText = new Map<string, Typed[]>(); // several may have one text, and are taken in their order
+  for (const item of stored.toReversed()) {
+    const text = copies.get(item)?.text ?? textOf(item);
+    if (!byText.get(text)?.push(item)) byText.set(text, [item]);
+  }
+  const kept: Typed[] = [];
+  for (const [i, item] of items.entries()) {
+    const [object, origin, text] = [objects[i], own[i], textOf(item)];
+    // The text alone would miss a change from Infinity to null, or within a message's set.
+    const isSame = (each: Typed) => !copies.has(each) || isDeepStrictEqual(copies.get(each)!.object, object);
+    if (origin && copies.get(origin)?.text === text && isSame(origin)) {
+      kept.push(origin);
+      continue;
+    }
+    const [exact, alike] = [codec.exact(item), byText.get(text) ?? []];
+    let at = alike.findLastIndex(isSame);
+    if (at < 0 && alike.length > 0 && !origin && (await isMessageFromText(codec, object, item))) at = alike.length - 1;
+    kept.push(at < 0 ? exact : alike.splice(at, 1)[0]!);
+  }
+  return kept;
+}
+
+async function makeCopies(codec: Codec, items: Typed[]): Promise<void> {
+  const unread = [...new Set(items)].filter((item) => !copies.has(item) && codec.loadsInPart(item));
   const loaded = await codec.loadAll(unread);
   const rewritten = await codec.dumpAll(loaded);
   unread.forEach((item, i) => copies.set(item, { object: loaded[i], text: textOf(rewritten[i]!) }));
+}
 
-  const originals = new Map<string, Typed[]>(); // several may have one text, and are taken in their order
-  for (const item of stored.toReversed()) {
-    const text = copies.get(item)?.text ?? textOf(item);
-    if (!originals.get(text)?.push(item)) originals.set(text, [item]);
-  }
-  return items.map((item, i) => {
-    const alike = originals.get(textOf(item)) ?? [];
-    // The text alone would miss a change from Infinity to null, or within a message's set.
-    const isSame = (each: Typed) => !copies.has(each) || isDeepStrictEqual(copies.get(each)!.object, objects[i]);
-    const at = alike.findLastIndex(isSame);
-    return at < 0 ? item : alike.splice(at, 1)[0]!;
-  });
+/** A subgraph writes all messages back. In a step that is resumed, they come from the text of that write. */
+async function isMessageFromText(codec: Codec, object: unknown, item: Typed): Promise<boolean> {
+  return BaseMessage.isInstance(object) && isDeepStrictEqual(await codec.load(item), object);
 }
 
 /** The number counts the checkpoint's ancestors, so a chain's keys rise. */

@@ -20,10 +20,9 @@ export async function save(
   tag: string | null,
 ) {
   const values = await thread.codec.dumpAll(writes.map(([, value]) => value));
-  thread.codec.refuseRounded(values);
   const indexOf = (channel: string, i: number) =>
     Object.hasOwn(WRITES_IDX_MAP, channel) ? WRITES_IDX_MAP[channel]! : i;
-  const dumped = writes.map(([channel], i): Write => [indexOf(channel, i), channel, ...values[i]!]);
+  const dumped = writes.map(([channel], i): Write => [indexOf(channel, i), channel, ...thread.codec.exact(values[i]!)]);
   const name = { namespace: thread.at("writes", ns), key: `${id}/${randomHex(8)}` };
   const puts = thread.record(name, { [RUN]: tag }, [...task, dumped]);
   try {

@@ -175,10 +175,9 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 thread.anchor_at(head.record)
             if thread.run:
                 yield from _clocks.wait_past(head.record.key)
-            if _graphs.answers(config):
-                yield from _answers.claim(thread, head, _tag_of(config))
-            elif _graphs.reruns(config) and not id:  # from a named checkpoint, LangGraph asks all questions again
-                yield from _answers.check(thread, head)
+            answers = _graphs.answers(config)
+            if answers or (_graphs.reruns(config) and not id):  # from a named checkpoint, all is asked again
+                yield from _answers.claim(thread, head, _tag_of(config), answers=answers)
             return found
         yield from self._check_no_namesake(thread)
         if not (ns or id):
