@@ -404,6 +404,17 @@ test("integers that round to one number are never taken for each other", async (
   assert.deepEqual(await left(), [4, 3, 2]);
 });
 
+openBug("Python takes the answer that JavaScript could not save", /earlier question/, async () => {
+  const [id, graph] = [
+    newId(),
+    chat([chat([() => say(interrupt("pay?"))]).compile()]).compile({ checkpointer: saver }),
+  ];
+  await python(`texts(graphs["paying"].invoke({"messages": ${lookup("2**60 + 1", "2**60 + 2")}}, on("${id}")))`);
+  await graph.invoke(new Command({ resume: "yes" }), on(id)).catch(String);
+  const outcome = String(await python(`texts(graphs["paying"].invoke(Command(resume="yes"), on("${id}")))`));
+  assert.ok(!outcome.includes("ConflictError"), outcome);
+});
+
 test("Python's turns leave JavaScript's messages as they are, whatever their numbers", async () => {
   const [id, graph] = [newId(), chat().compile({ checkpointer: saver })];
   const call = { id: "1", name: "pay", args: { wei: 1e20, unit: { lc: 12 } } };
