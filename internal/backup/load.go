@@ -307,7 +307,7 @@ func (l *Loader) nextItem(p *partReader) error {
 func (l *Loader) admit(o *owner, it *item, written memory.Time, tally *wire.Tally) bool {
 	switch {
 	case it.isEvidence():
-		return !o.later.supersedes(it, written != 0) && o.updateEvidence(it)
+		return !o.later.supersedes(it, written != 0) && o.updateEvidence(it, written)
 	case it.kind == closedItem:
 		return o.closing == asInBackup
 	case it.kind == formerOwnersItem:

@@ -97,15 +97,17 @@ func (o *owner) evidenceOfEnds() (items []item) {
 }
 
 // updateEvidence adds what the notes say to an item of evidence, and reports false if one from them has taken its place.
-func (o *owner) updateEvidence(it *item) (stands bool) {
+// The item was written at a logged time, or is of the snapshot.
+func (o *owner) updateEvidence(it *item, written memory.Time) (stands bool) {
 	shortenedAt := o.shortened[it.scope]
 	wasShortened := shortenedAt != 0 && (it.kind == importedItem || it.kind == sequelItem)
+	wentOnHere := it.imported.Fate == erase.Rewritten || written < shortenedAt // a put after a copy's end leaves its fate as it was
 	switch {
 	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
 		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, o.lost.UpdatedAt), max(it.imported.Revision, o.lost.Revision)
 	case wasShortened && shortenedAt > o.reached: // the note is newer
 		return false
-	case wasShortened && it.imported.Fate == erase.Rewritten && it.imported.WrittenAt < shortenedAt:
+	case wasShortened && wentOnHere && it.imported.WrittenAt < shortenedAt:
 		// What was written here since the import may have been exported. The line's time of its put would hide the later time.
 		it.imported.UpdatedAt, it.imported.WrittenAt = max(it.imported.UpdatedAt, shortenedAt-1), 0
 	case it.kind == sequelItem && o.words.notes[it.scope] != nil:

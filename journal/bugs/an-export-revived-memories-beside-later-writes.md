@@ -9,8 +9,10 @@ their exports without `origin`. Of 3,198 lines, 11 brought back an expired memor
 - The name had held a copy. The restore raised the `UpdatedAt` of its evidence, but imports go by `WrittenAt`. The test's lines had no pedigree, and so no `WrittenAt`.
 - An older copy had come in after the end, and its evidence replaced that of the note.
 
-**Fix.** In `backup/owner.go`, a thread's words get its last end from the increments, and a rewritten copy's evidence loses its `WrittenAt`.
+**Fix.** In `backup/owner.go`, a thread's words get its last end from the increments, and the evidence of a copy whose name went on here loses its `WrittenAt`.
 Beside a later copy's evidence, the shortening becomes the name's word.
+
+**What failed first.** Only a rewritten copy was covered. A later history had a put after its copy had ended, which leaves the copy's fate as it was.
 
 **Not chosen.** Raising `WrittenAt` would skip a source's newer lines without an error.
 

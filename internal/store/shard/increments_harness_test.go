@@ -177,7 +177,7 @@ func (k *kept) evidenceOfImports() map[[2]memory.Hash]erase.Imported {
 	return all
 }
 
-// wantSame allows a restore only more evidence against older lines: of other scopes, a later time for a copy that was rewritten, or a later end of a thread.
+// wantSame allows a restore only more evidence against older lines: of other scopes, a later time for a copy whose name went on, or a later end of a thread.
 func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 	k.Helper()
 	k.wantSameLines(as, original.contents(at), restored.contents(at))
@@ -186,11 +186,13 @@ func (k *kept) wantSame(as string, original, restored *kept, at memory.Time) {
 		found, has := evidence[key]
 		isOfACopy := wanted.Record != memory.Hash{}
 		switch {
+		case wanted == erase.Imported{UpdatedAt: wanted.UpdatedAt}: // an earlier restore's, of a name that may have been shortened again
+			found.UpdatedAt = min(found.UpdatedAt, wanted.UpdatedAt)
 		case !isOfACopy && original != k && isFromMoreNotes(found.Words(), wanted.Words()):
 			found = wanted
 		case !isOfACopy:
 			found.Dated = min(found.Dated, wanted.Dated)
-		case wanted.Fate == erase.Rewritten && found.WrittenAt == 0 && found.UpdatedAt >= max(wanted.UpdatedAt, wanted.WrittenAt):
+		case found.WrittenAt == 0 && found.UpdatedAt >= max(wanted.UpdatedAt, wanted.WrittenAt):
 			found.UpdatedAt, found.WrittenAt = wanted.UpdatedAt, wanted.WrittenAt
 		}
 		if !has || found != wanted {

@@ -67,6 +67,12 @@ func TestAnExportRevivesNothingUnderANameOrInAThreadThatWentOn(t *testing.T) {
 		"a line begins the thread anew": {after: func(k *kept) {
 			k.imports(inThread(withPedigree(k.foreign("chat/3", 1))), wire.LineSaved)
 		}},
+		"the name had a copy that ran out": {before: func(k *kept) {
+			line := withPedigree(k.foreign("a/1", 1))
+			line.Lifetime = memory.Lifetime{Deadline: k.now.Add(time.Minute)}
+			k.imports(line, wire.LineSaved)
+			k.wait(time.Hour)
+		}},
 		"the name had a copy":  {before: func(k *kept) { k.imports(withPedigree(k.foreign("a/1", 1)), wire.LineSaved) }},
 		"the name gets a copy": {after: func(k *kept) { k.imports(withPedigree(k.foreign("a/1", 1)), wire.LineSaved) }},
 	} {
