@@ -54,3 +54,12 @@ func TestCallsShareTheirQuestionAboutTheFloor(t *testing.T) {
 	}
 	equal(w, "questions about the floor", len(w.callsOf(wire.GetFloor)), 1)
 }
+
+func TestNoRequestLeavesWhileTheFloorThatItNeedsIsUnknown(t *testing.T) {
+	w := newWorldAt(t, nil)
+	w.control = func(string, *wire.Call) *outcome { return controlRefusal(memory.Unavailable) }
+	w.expect(request(wire.Put), "")
+	sent := len(w.attempts)
+	w.expect(listByPrefix(), memory.Unavailable)
+	equal(w, "attempts", len(w.attempts), sent)
+}
