@@ -135,27 +135,35 @@ func TestAReplicaThatLosesItsStateConfirmsNoErase(t *testing.T) {
 			c.until("it has taken one", func() bool { return m.shard().Snapshots > 0 })
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 3)
-			target := c.setTarget()
-			c.join()
-			c.do(put("k", time.Hour))
-			leader := c.awaitLead()
-			c.wait(2 * wire.MaxValidity)
+		// An owner without erases has no epoch that would hold the reply to a shortening.
+		for cause, op := range map[string]wire.Op{"in an erase": {Kind: wire.EraseKey, Key: "k"}, "in a shortening": put("k", time.Minute)} {
+			t.Run(name+" "+cause, func(t *testing.T) {
+				c := newCluster(t, 3)
+				target := c.setTarget()
+				c.join()
+				first := c.owner
+				c.do(put("earlier", time.Hour))
+				c.owner = "cy"
+				c.do(put("k", time.Hour))
+				c.owner = first
+				leader := c.awaitLead()
+				c.wait(2 * wire.MaxValidity)
 
-			var erase *wire.Response
-			target.tidying = func() {
-				target.down = true
-				erase = leader.submit(c.request(wire.Op{Kind: wire.EraseKey, Key: "k"}))
-				c.wait(node.TickEvery)
-				loseState(c, leader)
-			}
-			c.do(wire.Op{Kind: wire.EraseKey, Key: "earlier"})
-			c.until("the erase is answered", func() bool { return erase.Err != nil || len(erase.Results) > 0 })
-			if erase.Err == nil || erase.Err.Code != memory.OutcomeUnknown {
-				t.Errorf("the erase got %v; its caller should ask the next leader", erase.Err)
-			}
-		})
+				var answer *wire.Response
+				target.tidying = func() {
+					target.down = true
+					c.owner = "cy"
+					answer = leader.submit(c.request(op))
+					c.wait(node.TickEvery)
+					loseState(c, leader)
+				}
+				c.do(wire.Op{Kind: wire.EraseKey, Key: "earlier"})
+				c.until("it is answered", func() bool { return answer.Err != nil || len(answer.Results) > 0 })
+				if answer.Err == nil || answer.Err.Code != memory.OutcomeUnknown {
+					t.Errorf("it got %v; its caller should ask the next leader", answer.Err)
+				}
+			})
+		}
 	}
 }
 

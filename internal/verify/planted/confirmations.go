@@ -18,11 +18,8 @@ var confirmationBugs = []bug{
 	{
 		name: "deleted-replica-confirms", promise: check.Gone,
 		mistake: "A replica whose state is gone takes its lack of a journal for the end of backups, and acknowledges the erases that wait.",
-		edits: []edit{
-			{"node/evidence/await.go", `case !s.shard.State().Founded():`, `case false:`},
-			{"node/request.go", `case s.Shown().Founded():`, `case true:`}, // the hold on epochs is a second guard
-		},
-		test: test{"node", "TestAReplicaThatLosesItsStateConfirmsNoErase"},
+		edits:   []edit{{"node/evidence/await.go", `case !s.shard.State().Founded():`, `case false:`}},
+		test:    test{"node", "TestAReplicaThatLosesItsStateConfirmsNoErase"},
 	},
 	{
 		name: "late-read-renews", promise: check.Gone,
