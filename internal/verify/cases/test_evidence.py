@@ -69,6 +69,32 @@ def test_a_target_that_is_put_back_is_noticed_after_a_restart(tmp_path: Path) ->
 
 
 @open_bug
+def test_a_put_back_target_is_noticed_after_a_restart_though_evidence_was_delayed(tmp_path: Path) -> None:
+    c, target = Cluster(shards=4), tmp_path / "target"
+    c.put("ana", "secret")
+    c.cli("backup", target)
+    time.sleep(3)
+    earlier_runs = set(target.glob("evidence/*/*/notes/*"))
+    c.erase("ana", "other")
+    (run,) = set(target.glob("evidence/*/*/notes/*")) - earlier_runs
+    notes = run.parent.relative_to(target / "evidence")
+    copy_at_rest(c, f"mv target/evidence/{notes} away && touch target/evidence/{notes}")
+
+    def erases(owner: str) -> bool:
+        reply = c.attempt("/v1/erase", {"owner": owner, "scope": "owner"}, headers={"Idempotency-Key": owner})
+        return reply.code == "ok"
+
+    assert not erases("ana")
+    assert any(erases(f"user{n}") for n in range(20))  # logged later, and shipped earlier
+    copy_at_rest(c, f"rm target/evidence/{notes} && mv away target/evidence/{notes} && cp -a target/evidence earlier")
+    until(lambda: erases("ana"))
+    c.upgrade()
+    time.sleep(5)
+    copy_at_rest(c, "rm -r target/evidence && mv earlier target/evidence")
+    promise(within(20, lambda: c.try_cli("backup", "status").returncode), "the status stays sound")
+
+
+@open_bug
 def test_a_restore_keeps_a_batch_that_moves_a_memory_whole(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("ana", "old")
