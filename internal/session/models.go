@@ -36,13 +36,17 @@ func (j *dataJob) toSend() *wire.Request {
 	return &older
 }
 
-// restoresModels reports whether a refusal is that fence's, and then starts over with the names.
-func (j *dataJob) restoresModels(c *Call, refusal *memory.Error) bool {
+// refitsModels reports whether a refusal shows that the shard wants the names after all, or cannot take them, and then starts over.
+// The second follows the first if a shard has the fence before its child.
+func (j *dataJob) refitsModels(c *Call, refusal *memory.Error) bool {
 	byStoreFence := refusal.Code == memory.BelowFloor && strings.Contains(refusal.Message, "store version") // and not the app's
-	if j.withheld == nil || !byStoreFence {
+	switch {
+	case byStoreFence && j.withheld != nil:
+		j.Ops, j.attempt.Ops, j.withheld = j.withheld, j.withheld, nil
+	case refusal.Code == memory.NeedsFloor && j.attempt.NamesModels() && j.withholdModels(floorOfALease):
+	default:
 		return false
 	}
-	j.Ops, j.attempt.Ops, j.withheld = j.withheld, j.withheld, nil
 	doubt := c.inDoubt()
 	c.startOver()
 	c.doubt = doubt

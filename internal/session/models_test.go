@@ -66,3 +66,21 @@ func TestAPutInDoubtStaysSoWhenItMeetsTheFence(t *testing.T) {
 	w.expect(withModel(wire.Put), memory.OutcomeUnknown)
 	equal(w, "the id", w.last().ID, w.attempts[len(w.attempts)-3].ID)
 }
+
+func TestAChildThatLacksItsParentsFenceServesACallWithAModel(t *testing.T) {
+	w := newFencedWorld(t, &memory.Versions{})
+	fence := outcome{reply: wire.Refusal(memory.Errorf(memory.BelowFloor, "this process runs store version 6"))}
+	ofChild := w.data
+	w.data = func(attempt) outcome {
+		w.data = func(a attempt) outcome {
+			if a.NamesModels() {
+				return refusal(memory.NeedsFloor)
+			}
+			return ofChild(a)
+		}
+		return fence
+	}
+	w.expect(withModel(wire.Search), "")
+	sent := w.last()
+	equal(w, "the model is named", sent.NamesModels(), false)
+}

@@ -321,7 +321,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.overloadedUntil = cmp.Or(j.overloadedUntil, c.now+overloadPatience)
 	}
 	switch err := response.Err; {
-	case j.changesID(c, response), j.restoresModels(c, err):
+	case j.changesID(c, response), j.refitsModels(c, err):
 	case j.Joined && err.Code == memory.Unavailable:
 		c.end(ErrGoAlone)
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
