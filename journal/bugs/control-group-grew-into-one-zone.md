@@ -21,3 +21,4 @@ To pass the silent node's seat to the large zone would cure that, but the loss o
 **Tests.** `TestTheControlGroupHasFiveVotersOnlyIfTheyOutliveEachZone` and `TestEveryOrderOfTheControlGroupOutlivesEachZone`.
 The simulator now has uneven zones in one seed of five, judges the voters of each move that was ordered in quiet, and demands that all groups end up spread.
 Its first form judged a move when it ended, and so failed seed 108 for an order that was given nine seconds before, beside a dead node.
+It also failed seed 1000000921, since it did not know that the repair's scene had killed one node of a zone and drained the other.

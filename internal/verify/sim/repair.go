@@ -62,6 +62,7 @@ func (w *world) loseTwoDisks() {
 		w.setTarget()
 	}
 
+	w.faultsNow++ // it kills and drains nodes by itself, to the run's end
 	trio := w.pickTrio(cluster)
 	survivor, lost := trio[0], trio[1:]
 	safe := len(w.written)
