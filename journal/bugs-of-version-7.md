@@ -106,7 +106,7 @@ the latch, two optional fields over HTTP, and a few records of the adapters and 
 
 - The first full CI, at `18c6bd89`, failed twice over: the mirror rule's test after the fix of old exports, and a planted bug that a quicker step of a move had hidden.
 - Main was red for parts of an hour: a key that only writes, a linter's finding, seed 5000000002, and two node tests. The seed showed an older bug, which is fixed.
-- Seed 2627 showed a bug in a tester's mend. Seeds 108 and 1000000921 failed by faults of the new check of zones.
+- Seed 2627 showed a bug in a tester's mend, and seed 3970, one of 1,000 new ones, an older one. Both were fixed last, and no tester has tried those fixes. Seeds 108 and 1000000921 failed by faults of the new check of zones.
 - One random run lost service in a lost zone, 3 s after two cancelled drains. The shards were probably still crowded there; that was not proved.
 - Three tests failed on overloaded cores, and passed alone: a bounded listing of namespaces (twice), and two of the JavaScript saver's. The latter's errors were not kept.
 - Several first tests passed without their fix, and were rewritten.

@@ -144,7 +144,7 @@ func (p *plan) leadFromWithinReach(g *group) {
 	}
 }
 
-// spreadOverZones takes a voter out of a zone that has more than its share.
+// spreadOverZones takes a voter out of a zone that has more than its share. Even a node that ails is better than that.
 func (p *plan) spreadOverZones(g *group) {
 	if !p.calm(g) || g.voters.crowding() <= leastCrowding(len(g.voters), p.zones) || !g.sender().free() {
 		return
@@ -153,7 +153,7 @@ func (p *plan) spreadOverZones(g *group) {
 		return cmp.Or(g.voters.inZone(a.Zone)-g.voters.inZone(b.Zone), cmp.Compare(a.replicas, b.replicas))
 	})
 	i := slices.Index(g.voters, crowded)
-	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && !n.ails && g.fitsOn(n) && p.cutFor(g, n) == 0 {
+	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && g.fitsOn(n) && p.cutFor(g, n) == 0 {
 		if voters := g.voters.with(i, n); voters.crowding() < g.voters.crowding() {
 			p.order(g, voters)
 		}

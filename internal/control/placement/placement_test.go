@@ -25,6 +25,7 @@ type cluster struct {
 	random *rand.Rand
 	copies int
 	full   []wire.NodeID
+	ailing []wire.NodeID
 
 	planner wire.NodeID
 }
@@ -56,7 +57,7 @@ func (c *cluster) skew() {
 
 func (c *cluster) plan() []wire.MoveOrder {
 	return placement.Plan(placement.Facts{
-		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full, Planner: c.planner,
+		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full, Ailing: c.ailing, Planner: c.planner,
 		Health: func(id wire.NodeID) (bool, time.Duration) { return c.silent[id] == 0, c.silent[id] },
 		Rested: func(wire.GroupID) (bool, bool) { return true, true },
 	})

@@ -130,3 +130,11 @@ func TestEveryOrderOfTheControlGroupOutlivesEachZone(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupsSpreadOntoAZonesOnlyNodeThoughItAils(t *testing.T) {
+	c := newCluster(t, 4, 3, 1)
+	c.Control, c.Shards[0].Replicas, c.ailing = []wire.NodeID{1, 3, 4}, []wire.NodeID{1, 3, 4}, []wire.NodeID{2}
+	if c.settle(); !c.outlivesEachZone(c.Control) || !c.outlivesEachZone(c.Shards[0].Replicas) {
+		t.Errorf("the control group is on nodes %v, and the shard on %v", c.Control, c.Shards[0].Replicas)
+	}
+}
