@@ -41,7 +41,7 @@ var copyBugs = []bug{
 		name: "lone-node-serves-before-it-has-looked", promise: check.Gone,
 		mistake: "A lone node serves while it compares its store with the target.",
 		edits:   []edit{{"node/lone.go", `holdsCalls.Store(n.vetting.owed)`, `holdsCalls.Store(false)`}},
-		test:    test{"node", "TestATargetShowsALoneNodeThatItsStoreIsStale"},
+		test:    test{"node", "TestALoneNodeWaitsForItsTargetAfterAReboot"},
 	},
 	{
 		name: "leap-spares-no-backup", promise: check.Saved,

@@ -82,8 +82,11 @@ var incrementBugs = []bug{
 	{
 		name: "lost-bookmark-is-put-back-in-silence", promise: check.Saved,
 		mistake: "A node finds that the target has lost its parcels, and notes no lapse.",
-		edits:   []edit{{"backup/lapses.go", `if err == nil && *found < m.Sent {`, `if false {`}},
-		test:    test{"node", "TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack"},
+		edits: []edit{{"backup/lapses.go", `func noteLapse(b Bucket, stream uint64, found lapse) error {`, `func noteLapse(b Bucket, stream uint64, found lapse) error {
+	if stream != 0 {
+		return nil
+	}`}},
+		test: test{"node", "TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack"},
 	},
 	{
 		name: "increments-take-the-reserve", promise: check.Available,

@@ -40,8 +40,9 @@ var vaultBugs = []bug{
 	{
 		name: "revocation-skips-the-target", promise: check.Fenced,
 		mistake: "An API key is called revoked while a restore would bring it back.",
-		edits:   []edit{{"control/keys.go", `wire.KeyRevoked && m.owesKeys():`, `wire.KeyRevoked && false:`}},
-		test:    test{"node", "TestNoRevocationIsConfirmedAtACloneAlone"},
+		edits: []edit{{"control/keys.go", `wire.KeyRevoked && m.owesKeys():`, `wire.KeyRevoked:
+	case false:`}},
+		test: test{"node", "TestNoRevocationIsConfirmedAtACloneAlone"},
 	},
 	{
 		name: "leader-alone-saves-the-keys", promise: check.Fenced,
