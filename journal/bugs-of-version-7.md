@@ -60,16 +60,17 @@ Each group of fixes then had a new tester, who tested for 20 to 35 minutes and m
 | Membership and keys | 5; 3 mended | A sideline stopped a shard that the release served | By reading, and reruns |
 | Requests | 6; 5 mended, 1 eased | Wrong templates passed the smaller sample | No |
 | Upgrades | 2, mended | A mended store lost 81 values after a roll back | Yes, with no find; the simulator then found one |
-| Epochs | 4, mended | Back-to-back erases starved an owner's reads | In part |
+| Epochs | 4, mended | Back-to-back erases starved an owner's reads | In part, with one find, open |
 | The restore's time | 4; 3 mended | Automatic backups filled a small target | No |
 | The restore's security | 6; 5 mended | Old exports still revived 11 of 3,198 lines | No |
 | Adapters | 5, mended | mem0 found nothing after a re-key of owners | Yes, with one find |
 | LangGraph's guards | 6, mended | A delete of runs emptied earlier turns | In part |
 | Two languages | 6, mended but for one case | "No" still became "yes" after `update_state` | No |
+| The first testers' finds about restores | 3, all open | A put-back target still goes unnoticed after an outage and a restart | |
 | Commands, from the manual | 3, mended | Ctrl-C left 128 owners without a receipt | No |
 
-`lethe drill --faults all` held for 3 minutes and 133,006 calls, at `98777c7a`. The promise check has no clean run on the new code with a target:
-its first runs there left three violations unexplained, and the lowered epochs leave about a tenth of its calls unjudged.
+`lethe drill --faults all` held for 3 minutes and 133,006 calls, at `98777c7a`. At `b133e2a1` the promise check held for 48,421 calls under short faults, and for 28,768 with a restore.
+With a repair it found [one new bug](bugs/a-repeat-shows-another-epoch.md) in 33,141 calls, of which 2,339 were not judged. Three earlier violations were the checker's own. It has no whole run with S3.
 
 ### Tests that were replaced
 
@@ -97,6 +98,7 @@ its first runs there left three violations unexplained, and the lowered epochs l
 | Watermarks | One write and one read at the target every 2 s for each node |
 | A retried erase | For 10 minutes after a repair, some new erases with an idempotency key are refused too |
 | Adapters and savers | Turns were within the noise of a busy machine. mem0 took about 0.5 ms more. A run's first put after another's erase took 6 ms against 3. |
+| The manual | It has 71,100 words, against 66,500. The known issues and the changelog have 3,300 new ones. |
 | Imports | A repeat of an export that names models takes 1.7 to 2.4 times as long |
 
 Forms that `8f6e57b7` ignores were added: watermarks and the certificate floor at the target, a field each in the pulse, a node's bookmark and its `home` file,
@@ -104,7 +106,9 @@ the latch, two optional fields over HTTP, and a few records of the adapters and 
 
 ### Bad runs
 
+- Two bugs were found after the last change of code, and have no test: a repeat's epoch, and a false gap beside older leaders.
 - The first full CI, at `18c6bd89`, failed twice over: the mirror rule's test after the fix of old exports, and a planted bug that a quicker step of a move had hidden.
+- The second, at `875a39ce`, failed since three planted bugs had survived: later mends had each added a second guard. Two plants now take out both, and one has another test. Nobody has reviewed that. No test now shows that a bookmark alone finds a loss.
 - Main was red for parts of an hour: a key that only writes, a linter's finding, seed 5000000002, and two node tests. The seed showed an older bug, which is fixed.
 - Seed 2627 showed a bug in a tester's mend, and seed 3970, one of 1,000 new ones, an older one. Both were fixed last, and no tester has tried those fixes. Seeds 108 and 1000000921 failed by faults of the new check of zones.
 - One random run lost service in a lost zone, 3 s after two cancelled drains. The shards were probably still crowded there; that was not proved.
