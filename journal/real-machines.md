@@ -15,6 +15,8 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 | G | E again, with a map that is quick to read: do 2,000 processes start, restart, and outlive the control leader's death and a reboot of all nodes? | As C |
 | H | B again: does read p99 hold while digests are seen to run, and how long does the re-key take now that its share follows the calls? | As B, without the target |
 | I | F again, after the changes that it led to: does a reboot beside a lost zone still collapse, and does the re-key still fail calls? | As F |
+| J | The story has never run as it is deployed. What breaks at the peak with TLS, keys and an encrypted S3 target, and where does the time go then? A rehearsal on 12 small machines comes first. | As F, and 7 machines for the target |
+| K | On the same machines, what do callers see with `8f6e57b7` and with the build that has a short commit log, through a lost zone and a reboot? What breaks as the rate then rises? | As J |
 
 ## A: where the time goes
 
