@@ -67,6 +67,9 @@ func turn(ctx context.Context, t *trial) error {
 		}
 	}
 	t.score("turns per CPU-s", r.TurnsPerCPUSecond)
+	if leaders := t.leaders(ctx); leaders != "" {
+		t.say("    shards that each node leads: %s", leaders)
+	}
 	t.note("clients' µs a turn", 1e6*r.CPU.Bench/r.Turns)
 	t.note("servers' µs a turn", 1e6*(r.CPU.Total-r.CPU.Bench)/r.Turns)
 	for i, calls := range []bench.Calls{r.Read, r.Put, r.Turn} {

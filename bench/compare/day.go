@@ -85,7 +85,9 @@ func (c cost) plus(times float64, other cost) cost {
 // A stretch is some time of turns.
 type stretch struct {
 	*bench.Report
-	cost cost
+	cost    cost
+	leaders string  // at its end
+	peakMiB float64 // of the largest server, since its last start
 }
 
 func (s stretch) perTurn() cost { return cost{}.plus(1/s.Turns, s.cost) }
@@ -111,10 +113,10 @@ func measureDay(ctx context.Context, t *trial) error {
 	if err != nil {
 		return err
 	}
-	account := []entry{{name: "turns and expiry", perTurn: quiet.perTurn(), readP99: quiet.Read.P99}}
+	account := []entry{{name: "turns and expiry", perTurn: quiet.perTurn(), during: quiet}}
 	if quiet != ordinary {
 		hourly := ordinary.perTurn().plus(-1, quiet.perTurn())
-		account = append(account, entry{name: "digests", perTurn: cost{}.plus(customerDigests, hourly), readP99: ordinary.Read.P99})
+		account = append(account, entry{name: "digests", perTurn: cost{}.plus(customerDigests, hourly), during: ordinary})
 	}
 	unmet := ordinary.Unmet
 	for _, c := range t.chores(store) {
@@ -123,7 +125,7 @@ func measureDay(ctx context.Context, t *trial) error {
 			return fmt.Errorf("%s: %w", c.name, err)
 		}
 		once := busy.cost.plus(-busy.Turns, quiet.perTurn())
-		account = append(account, entry{c.name, cost{}.plus(c.perDay/float64(t.shape.working), once), once.seconds, busy.Read.P99})
+		account = append(account, entry{c.name, cost{}.plus(c.perDay/float64(t.shape.working), once), once.seconds, busy})
 		if busy.Answered < 0.999 {
 			unmet = append(unmet, "99.9% answered during "+c.name)
 		}
@@ -205,7 +207,8 @@ func (t *trial) measureStretch(ctx context.Context, name string, length time.Dur
 	var used usage
 	used.add(before, t.servers.read())
 	seconds := t.servers.totalCPUSeconds() - cpuBefore + r.CPU.Bench
-	return stretch{r, cost{seconds, used.readBytes, used.writtenBytes}}, worker.Wait()
+	measured := stretch{r, cost{seconds, used.readBytes, used.writtenBytes}, t.leaders(ctx), t.servers.residentMiB("VmHWM")}
+	return measured, worker.Wait()
 }
 
 // An entry is one line in the account of a day.
@@ -213,19 +216,19 @@ type entry struct {
 	name        string
 	perTurn     cost
 	onceSeconds float64 // of CPU, for a chore
-	readP99     float64
+	during      stretch
 }
 
 func (t *trial) noteDay(account []entry, ordinary stretch, unmet []string) {
 	var total cost
 	table := &t.results.accounts
-	fmt.Fprintf(table, "%s, a turn\tµs\tKB read\tKB written\tCPU-s once\tread p99, ms\n", t.system.name)
+	fmt.Fprintf(table, "%s, a turn\tµs\tKB read\tKB written\tCPU-s once\tread p99, ms\tpeak MiB\tleaders\n", t.system.name)
 	for _, e := range account {
 		total = total.plus(1, e.perTurn)
-		fmt.Fprintf(table, "  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\n",
-			e.name, 1e6*e.perTurn.seconds, e.perTurn.readBytes/1000, e.perTurn.writtenBytes/1000, e.onceSeconds, e.readP99)
+		fmt.Fprintf(table, "  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%s\n", e.name, 1e6*e.perTurn.seconds,
+			e.perTurn.readBytes/1000, e.perTurn.writtenBytes/1000, e.onceSeconds, e.during.Read.P99, e.during.peakMiB, e.during.leaders)
 	}
-	fmt.Fprintf(table, "  all\t%.0f\t%.1f\t%.1f\t\t\n", 1e6*total.seconds, total.readBytes/1000, total.writtenBytes/1000)
+	fmt.Fprintf(table, "  all\t%.0f\t%.1f\t%.1f\t\t\t\t\n", 1e6*total.seconds, total.readBytes/1000, total.writtenBytes/1000)
 	score := 1 / total.seconds
 	if len(unmet) > 0 {
 		t.say("    it would count with %s", strings.Join(unmet, " and "))

@@ -121,6 +121,27 @@ type lethe struct {
 
 func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
 
+// leaders returns how many shards each node leads, as "20+21+21". It is empty for a peer.
+func (t *trial) leaders(ctx context.Context) string {
+	l, ok := t.store.(*lethe)
+	if !ok {
+		return ""
+	}
+	status, err := l.Client.Status(ctx)
+	if err != nil {
+		return "unknown"
+	}
+	led := map[wire.NodeID]int{}
+	for _, shard := range status.Shards {
+		led[shard.Leader]++
+	}
+	var counts []string
+	for _, node := range status.Nodes {
+		counts = append(counts, strconv.Itoa(led[node.ID]))
+	}
+	return strings.Join(counts, "+")
+}
+
 // letheHTTP is Lethe through a gateway.
 type letheHTTP struct {
 	bench.HTTP

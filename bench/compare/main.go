@@ -141,8 +141,7 @@ func (o *options) runShape(ctx context.Context, shape shape, chosen []system, al
 			t := &trial{options: o, shape: shape, system: s, results: all, rota: turns}
 			trials = append(trials, func() {
 				if err := t.run(ctx, seed); err != nil {
-					t.say("failed: %v", err)
-					failures = errors.Join(failures, fmt.Errorf("%s: run %d of %s failed", shape.name, run+1, s.name))
+					failures = errors.Join(failures, fmt.Errorf("%s: run %d of %s failed: %w", shape.name, run+1, s.name, err))
 				}
 			})
 		}

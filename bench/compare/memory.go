@@ -64,6 +64,14 @@ func (s *servers) limitMemory(ctx context.Context) error {
 	return nil
 }
 
+func killedForMemory(group string) bool {
+	events, err := os.ReadFile(filepath.Join(group, "memory.events"))
+	if err != nil {
+		events, _ = os.ReadFile(filepath.Join(group, "memory.oom_control"))
+	}
+	return regexp.MustCompile(`(?m)^oom_kill [1-9]`).Match(events)
+}
+
 func (s *servers) removeGroups() {
 	for _, group := range s.groups {
 		for try := 0; try < 100 && os.Remove(group) != nil; try++ { // until its last process has gone

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -139,15 +140,30 @@ func (s *servers) await(ctx context.Context, try func(context.Context) error) er
 			return nil
 		}
 		if !sleep(ctx, 50*time.Millisecond) {
-			return fmt.Errorf("the servers did not start: %w%s", err, s.lastWords())
+			return fmt.Errorf("the servers did not start: %w", err)
 		}
 	}
+}
+
+// deaths says how the servers have ended that nobody stopped.
+func (s *servers) deaths() (deaths error) {
+	for _, group := range s.groups {
+		if killedForMemory(group) {
+			deaths = errors.Join(deaths, fmt.Errorf("the kernel killed a process of %s for passing %d MiB", filepath.Base(group), s.memoryMB))
+		}
+	}
+	if s.nodes != nil {
+		for _, p := range s.nodes.Processes() {
+			deaths = errors.Join(deaths, p.Err())
+		}
+	}
+	return deaths
 }
 
 func (s *servers) lastWords() (words string) {
 	for name := range s.pids {
 		log, _ := os.ReadFile(filepath.Join(s.dir, name+".log"))
-		words += fmt.Sprintf("\n%s: %s", name, log[max(0, len(log)-500):])
+		words += fmt.Sprintf("\n%s: %s", name, log[max(0, len(log)-2000):])
 	}
 	return words
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,7 +50,9 @@ func (t *trial) withServers(work func() error) error {
 	defer t.servers.close()
 	defer t.rota.yield() // the others' last slices come first
 	if err := work(); err != nil {
-		return fmt.Errorf("%w%s", err, t.servers.lastWords())
+		err = errors.Join(err, t.servers.deaths())
+		t.say("failed: %v%s", err, t.servers.lastWords())
+		return err
 	}
 	return nil
 }
