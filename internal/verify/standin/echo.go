@@ -3,7 +3,6 @@ package standin
 import (
 	"context"
 	"io"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -54,24 +53,39 @@ func (w *worker) echo(ctx context.Context, address string) {
 	}
 }
 
+// echoOn is paced as the calls are, and returns once an echo has failed.
 func (w *worker) echoOn(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for buffer := make([]byte, echoReplyBytes); ; {
-		gap := time.Duration(rand.ExpFloat64() * float64(meanEchoGap))
-		due := host.Elapsed() + gap
-		if host.Sleep(ctx, gap) != nil || conn.SetDeadline(time.Now().Add(echoTimeout)) != nil {
-			return
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	buffer, alarm := make([]byte, echoReplyBytes), host.NewAlarm()
+	due := host.Elapsed() + randomGap(meanEchoGap)
+	alarm.Run(ctx, func() {
+		if due <= host.Elapsed() {
+			if exchangeEcho(conn, buffer) != nil {
+				stop()
+				return
+			}
+			o := observation{Echo: true}
+			o.Ended = host.Elapsed()
+			o.Latency = o.Ended - due
+			w.tell(&o)
+			due = o.Ended + randomGap(meanEchoGap)
 		}
-		if _, err := conn.Write(buffer[:echoRequestBytes]); err != nil {
-			return
-		}
-		if _, err := io.ReadFull(conn, buffer); err != nil {
-			return
-		}
-		o := observation{Echo: true}
-		o.Ended = host.Elapsed()
-		o.Latency = o.Ended - due
-		w.tell(&o)
+		alarm.Set(due - host.Elapsed())
+	})
+}
+
+func exchangeEcho(conn net.Conn, buffer []byte) error {
+	if err := conn.SetDeadline(time.Now().Add(echoTimeout)); err != nil {
+		return err
 	}
+	if _, err := conn.Write(buffer[:echoRequestBytes]); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(conn, buffer); err != nil {
+		return err
+	}
+	return conn.SetDeadline(time.Time{}) // it is one of Go's timers
 }

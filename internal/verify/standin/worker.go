@@ -65,28 +65,35 @@ func Work(ctx context.Context, a Assignment, access Access, out io.Writer) error
 	if len(a.Echoes) > 0 {
 		go w.echo(ctx, a.Echoes[rand.IntN(len(a.Echoes))])
 	}
-	done := make(chan struct{})
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		defer close(done)
 		w.serve(ctx, a.StartedAt)
+		stop()
 	}()
-	ticker := time.NewTicker(pollEvery)
-	defer ticker.Stop()
-	for encoder, last := gob.NewEncoder(out), false; !last; {
-		select {
-		case <-ticker.C:
-		case <-done:
-			last = true
+	encoder, alarm := gob.NewEncoder(out), host.NewAlarm()
+	alarm.Run(serving, func() {
+		if err = w.report(encoder); err != nil {
+			stop()
 		}
-		w.mu.Lock()
-		seen := w.unsent
-		w.unsent = nil
-		w.mu.Unlock()
-		if len(seen) > 0 {
-			if err := encoder.Encode(codec.Append(nil, &seen)); err != nil {
-				return fmt.Errorf("the crew has gone: %w", err)
-			}
-		}
+		alarm.Set(pollEvery)
+	})
+	if err != nil {
+		return err
+	}
+	return w.report(encoder)
+}
+
+// report sends the crew what has been seen since the last time.
+func (w *worker) report(crew *gob.Encoder) error {
+	w.mu.Lock()
+	seen := w.unsent
+	w.unsent = make(parcel, 0, len(seen))
+	w.mu.Unlock()
+	if len(seen) == 0 {
+		return nil
+	}
+	if err := crew.Encode(codec.Append(nil, &seen)); err != nil {
+		return fmt.Errorf("the crew has gone: %w", err)
 	}
 	return nil
 }
@@ -109,7 +116,10 @@ func (w *worker) serve(ctx context.Context, startedAt time.Duration) {
 	case w.duty.Saturate:
 		for range saturatingCalls {
 			calls.Go(func() {
-				w.turns(ctx, func(o observation, newest *atomic.Uint64) { w.call(o, host.Elapsed(), newest) })
+				for script := w.newScript(); ctx.Err() == nil; {
+					o, newest := script.next()
+					w.call(o, host.Elapsed(), newest)
+				}
 			})
 		}
 	case w.duty.Rate > 0:
@@ -121,45 +131,59 @@ func (w *worker) serve(ctx context.Context, startedAt time.Duration) {
 
 // openLoop makes calls at random times that wait for no answer. If too many are
 // under way a call goes out late, and its latency includes the wait.
+//
+// A worker has none of Go's timers. Like a server's requests, its alarms come through the poller.
+// A timer would add two wake-ups of the scheduler's monitor to each call, and be up to 1 ms late.
 func (w *worker) openLoop(ctx context.Context, calls *sync.WaitGroup) {
-	slots, timer := make(chan struct{}, maxCalls), time.NewTimer(0)
-	meanGap, next := float64(time.Second)/(w.duty.Rate*float64(len(turn))), host.Elapsed()
-	w.turns(ctx, func(o observation, newest *atomic.Uint64) {
-		next += time.Duration(rand.ExpFloat64() * meanGap)
-		due := next
-		timer.Reset(due - host.Elapsed())
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-			return
+	slots, script, alarm := make(chan struct{}, maxCalls), w.newScript(), host.NewAlarm()
+	meanGap := time.Duration(float64(time.Second) / (w.duty.Rate * float64(len(turn))))
+	next := host.Elapsed() + randomGap(meanGap)
+	alarm.Run(ctx, func() {
+		for ; next <= host.Elapsed() && ctx.Err() == nil; next += randomGap(meanGap) {
+			due := next
+			o, newest := script.next()
+			slots <- struct{}{}
+			calls.Go(func() {
+				w.call(o, due, newest)
+				<-slots
+			})
 		}
-		slots <- struct{}{}
-		calls.Go(func() {
-			w.call(o, due, newest)
-			<-slots
-		})
+		alarm.Set(next - host.Elapsed())
 	})
 }
 
-// turns offers call after call. Those of one turn share the newest record seen.
-func (w *worker) turns(ctx context.Context, offer func(o observation, newest *atomic.Uint64)) {
-	for random := newRandom(); ctx.Err() == nil; {
-		owner, newest := w.drawOwner(random), new(atomic.Uint64)
-		for _, op := range turn {
-			o := observation{Call: ledger.Call{Operation: op}, Owner: owner}
-			switch {
-			case op == ledger.Put:
-				o.ID = firstDrawnID + ledger.ID(random.Uint64N(uint64(firstDrawnID)))
-			case op == ledger.Get && random.IntN(3) == 0: // what a stale replica would lack
-				o.ID = ledger.ID(newest.Load())
-			case op == ledger.Get:
-				o.ID = ledger.ID(random.IntN(w.size(owner)))
-			}
-			if ctx.Err() == nil {
-				offer(o, newest)
-			}
-		}
+func randomGap(mean time.Duration) time.Duration {
+	return time.Duration(rand.ExpFloat64() * float64(mean))
+}
+
+// A script draws call after call, in turns.
+type script struct {
+	*Population
+	random *rand.Rand
+	left   []ledger.Operation // of the present turn
+	owner  int
+	newest *atomic.Uint64
+}
+
+func (w *worker) newScript() *script { return &script{Population: &w.Population, random: newRandom()} }
+
+// next returns a call, and the newest record that its turn has seen.
+func (s *script) next() (observation, *atomic.Uint64) {
+	if len(s.left) == 0 {
+		s.left, s.owner, s.newest = turn[:], s.drawOwner(s.random), new(atomic.Uint64)
 	}
+	op := s.left[0]
+	s.left = s.left[1:]
+	o := observation{Call: ledger.Call{Operation: op}, Owner: s.owner}
+	switch {
+	case op == ledger.Put:
+		o.ID = firstDrawnID + ledger.ID(s.random.Uint64N(uint64(firstDrawnID)))
+	case op == ledger.Get && s.random.IntN(3) == 0: // what a stale replica would lack
+		o.ID = ledger.ID(s.newest.Load())
+	case op == ledger.Get:
+		o.ID = ledger.ID(s.random.IntN(s.size(s.owner)))
+	}
+	return o, s.newest
 }
 
 // call makes one call to its end, and reports whether it was answered.
