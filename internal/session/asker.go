@@ -14,6 +14,8 @@ const (
 	// The asker may be refused for reasons of its own. So a call leaves it to that one
 	// for only as long as it has waited already, or for leastDeferral, unless the shard has no leader.
 	leastDeferral = time.Second
+	// With so many stranded calls it waits twice as long, since any of their rounds finds out for all.
+	manyStranded = 256
 )
 
 // asking is a shard's part in that.
@@ -46,7 +48,7 @@ func (c *Call) mayAsk(g *group) bool {
 		d.since = c.now
 	}
 	if !d.waits || leaderless {
-		d.until = c.now + max(c.spent, leastDeferral)
+		d.until = c.now + c.deferralLasts()
 	}
 	if leaderless {
 		c.awaitLeader()
@@ -62,6 +64,13 @@ func (c *Call) mayAsk(g *group) bool {
 		c.tried, c.next, c.waiting = c.tried[:0], c.nextLook(), true
 	}
 	return !d.waits
+}
+
+func (c *Call) deferralLasts() time.Duration {
+	if c.session.stranded.Load() > manyStranded {
+		return max(2*c.spent, leastDeferral)
+	}
+	return max(c.spent, leastDeferral)
 }
 
 func (c *Call) mayDefer(g *group) bool {

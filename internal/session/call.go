@@ -71,7 +71,7 @@ type Call struct {
 	follows  kind        // of the read whose sequel it is, if any
 	seat     seat
 	counted  admit.Ticket // among all of the process
-	stranded admit.Ticket // while its shard has stopped
+	stranded bool         // it has met a silent shard, and counts among such calls instead
 
 	started, now time.Duration
 	polled       bool
@@ -201,7 +201,9 @@ func (c *Call) attempt() {
 		c.next = c.nextLook()
 		return
 	}
-	c.noteMissed(g)
+	if !c.mayWaitFor(g) {
+		return
+	}
 	address, ok := g.first(func(address string) bool {
 		return !slices.Contains(c.tried, address) && !c.mustScout(address) &&
 			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })
@@ -213,7 +215,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.mayCatchUp(g) || !c.affords(address) || !c.seated(address) {
+	if !c.mayAsk(g) || !c.mayCatchUp(g) || !c.affords(address) || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -422,7 +424,7 @@ func (c *Call) end(err *memory.Error) {
 	c.seat.leave()
 	c.stopAsking()
 	c.leaveBacklog()
-	c.stranded.Leave()
+	c.leaveStranded()
 	c.counted.Leave()
 	c.done, c.err = true, err
 }

@@ -10,9 +10,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A gateway holds a place for each call until it ends, and refuses every owner once one key has so many.
-func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
-	const placesOfAKey, callsPerSecond = 4096 * 7 / 8, 450
+// withADeadNode has ada alone on n1, and all other owners on n3, which is down.
+func withADeadNode(t *testing.T) *world {
 	w := newWorld(t)
 	point := w.shardMap.Hasher.Owner("ada").Point()
 	w.shardMap.Shards = []wire.Shard{
@@ -21,7 +20,14 @@ func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
 		{ID: 3, Range: wire.Range{First: point + 1, Last: wire.Everywhere.Last}, Replicas: []wire.NodeID{3}, Changed: 1},
 	}
 	w.down["n3"] = refusedDial
-	r := request(wire.Get)
+	return w
+}
+
+// A gateway holds a place for each call until it ends, and refuses every owner once one key has so many.
+func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
+	const placesOfAKey, callsPerSecond = 4096 * 5 / 8, 450
+	w, r := withADeadNode(t), request(wire.Get)
+	r.StrandedRoom = 4096 / 2
 	var waiting []*Call
 	for second := range 20 {
 		for i := range callsPerSecond {
@@ -54,21 +60,67 @@ func TestASilentShardStillGetsACallNowAndThen(t *testing.T) {
 	}
 }
 
-func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
+func TestCallsWaitOutAnOutageWhileThereIsRoom(t *testing.T) {
 	w := newWorld(t)
 	w.script(refusal(memory.Unavailable))
-	for range maxStranded {
-		w.start(request(wire.Get))
-	}
-	w.runFor(stoppedAfter + time.Second)
-	if c := w.expect(request(wire.Get), memory.Unavailable); c.Err() != errShardStopped {
-		t.Fatalf("one call too many got %v", c.Err())
+	var calls []*Call
+	for range 800 {
+		calls = append(calls, w.start(request(wire.Get)))
+		w.runFor(10 * ms)
 	}
 	w.script(served)
-	w.runFor(time.Second)
-	if w.expect(request(wire.Get), ""); w.session.stranded.Held() != 0 {
-		t.Fatalf("%d calls still count as stranded", w.session.stranded.Held())
+	for _, c := range calls {
+		w.ends(c, "")
 	}
+	equal(w, "calls that still count as stranded", w.session.stranded.Load(), 0)
+}
+
+func TestStrandedCallsHoldNoPlaceOfOthers(t *testing.T) {
+	w, r := withADeadNode(t), request(wire.Get)
+	for i := range 100 {
+		r.Owner = fmt.Sprint("owner", i)
+		w.start(r)
+	}
+	w.runFor(time.Second)
+	equal(w, "stranded calls", w.session.stranded.Load(), 100)
+	equal(w, "places taken", w.session.calls.Held(), 0)
+}
+
+// The oldest calls give up, so a dead shard's leave room for those that wait out a failover.
+func TestAFailoverBesideADeadShardFailsNoCall(t *testing.T) {
+	w, r := withADeadNode(t), request(wire.Get)
+	r.StrandedRoom = 400
+	var ofDead, ofAda []*Call
+	for i := range 800 {
+		if delete(w.down, "n1"); i >= 600 && i < 700 {
+			w.down["n1"] = refusedDial
+		}
+		r.Owner = fmt.Sprint("owner", i)
+		ofDead = append(ofDead, w.start(r))
+		if r.Owner = "ada"; i%4 == 0 {
+			ofAda = append(ofAda, w.start(r))
+		}
+		w.runFor(10 * ms)
+	}
+	for _, c := range ofAda {
+		w.ends(c, "")
+	}
+	equal(w, "the oldest call's error", ofDead[0].Err(), errNoRoomToWait)
+}
+
+func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
+	w, r := newWorld(t), request(wire.Get)
+	w.script(refusal(memory.Unavailable))
+	w.start(r)
+	w.runFor(time.Second)
+	for range 8 {
+		w.start(r)
+	}
+	r.StrandedRoom = 8
+	equal(w, "the error of one call too many", w.expect(r, memory.Unavailable).Err(), errNoRoomToWait)
+	w.script(served)
+	w.runFor(time.Second)
+	w.expect(r, "")
 }
 
 func TestACallAsksTheOthersWhenOneNodeLacksItsShard(t *testing.T) {
@@ -114,27 +166,18 @@ func TestAStrandedReadThatLapsesIsRepeated(t *testing.T) {
 }
 
 func TestAShardThatWasOnceDownIsNotRefusedForAnother(t *testing.T) {
-	w := newWorld(t)
-	point := w.shardMap.Hasher.Owner("ada").Point()
-	w.shardMap.Shards = []wire.Shard{
-		{ID: 1, Range: wire.Range{Last: point - 1}, Replicas: []wire.NodeID{3}, Changed: 1},
-		{ID: 2, Range: wire.Range{First: point, Last: point}, Replicas: []wire.NodeID{1}, Changed: 1},
-		{ID: 3, Range: wire.Range{First: point + 1, Last: wire.Everywhere.Last}, Replicas: []wire.NodeID{3}, Changed: 1},
-	}
-	r := request(wire.Get)
-	r.Owner = "ada"
+	w, r := withADeadNode(t), request(wire.Get)
 	w.expect(r, "")
 	w.down["n1"] = refusedDial
 	w.expect(r, memory.Unavailable)
 	delete(w.down, "n1")
 	w.runFor(time.Minute)
 
-	w.down["n3"] = refusedDial
-	for i := range maxStranded {
+	for i := range 100 {
 		r.Owner = fmt.Sprint("owner", i)
 		w.start(r)
 	}
-	w.runFor(stoppedAfter + time.Second)
-	r.Owner = "ada"
+	w.runFor(5 * time.Second)
+	r.Owner, r.StrandedRoom = "ada", 8
 	w.expect(r, "")
 }

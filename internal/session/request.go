@@ -56,6 +56,9 @@ type Request struct {
 	Guard *wire.Guard // of its puts, or nil
 
 	Stalls *admit.Stalls // as in admit.Work, for a caller who has not told how long it waits
+
+	// StrandedRoom, if set, is how many calls may wait for silent shards, where each holds something scarce of its caller's.
+	StrandedRoom int64
 }
 
 // A Reply is a response that may be handed on. It has no Err, and one Result for
@@ -160,7 +163,7 @@ func checkSize(r *Request) *memory.Error {
 }
 
 func (j *dataJob) route(c *Call) *group {
-	if c.counted.Cost() == 0 && !j.count(c) {
+	if c.counted.Cost() == 0 && !c.stranded && !j.count(c) {
 		return nil
 	}
 	routes := c.mappedRoutes()

@@ -79,7 +79,7 @@ type Session struct {
 	backlog  backlog
 	queued   lately // a call, for its turn in a lane
 	calls    *admit.Gate
-	stranded *admit.Gate // for the calls to shards that have stopped
+	stranded atomic.Int64 // calls that have met a silent shard
 	closed   atomic.Bool
 	own      atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
 	alarm    atomic.Int64               // when Tick is next asked for; changed under the lock
@@ -109,7 +109,6 @@ func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	s := &Session{config: config, host: host, chores: never, released: new(sync.Pool)}
 	s.calls = admit.NewGate(admit.Config{Now: host.Elapsed, Limit: maxCalls, OwnerShare: 0.5, TenantShare: 0.625})
-	s.stranded = admit.NewGate(admit.Config{Now: host.Elapsed, Limit: maxStranded, OwnerShare: 0.5})
 	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -140,7 +139,7 @@ func (c *Call) queued() bool {
 	return l.working(c.now-f.resendAt, c.now) || l.steered && c.now-f.sent < min(2*l.lastTook(c.now), firstResend)
 }
 
-// maxCalls bounds a process's memory while nodes are silent.
+// maxCalls bounds a process's memory while nodes are slow. As many again may be stranded.
 const maxCalls = 16 << 10
 
 var errTooManyCalls = memory.Errorf(memory.Overloaded, "this client has over 12,000 calls under way, more than the cluster keeps up with; slow down and try again")
@@ -163,69 +162,4 @@ func (c *Call) tenant() wire.KeyID {
 		return ""
 	}
 	return c.key.ID()
-}
-
-// A shard has stopped once it has served nothing for longer than a failover takes, although it was asked.
-// Only so many calls then wait for it, or they would fill a gateway.
-const (
-	stoppedAfter = 4 * time.Second
-	maxStranded  = 512 // for all such shards, and half of that for one
-)
-
-var errShardStopped = memory.Errorf(memory.Unavailable,
-	"the owner's shard has served nothing for seconds, and too many calls wait for it; check that a majority of its nodes are up, and try again")
-
-// A pulse is what calls have found of one shard.
-type pulse struct {
-	served, stopped lately
-	missed          lately // by a call that had waited out its patience
-	probed          lately
-	vacancy         vacancy
-	asking
-}
-
-// waitsInVain reports whether the call has gone unserved for so long, other than because it takes its time.
-func (c *Call) waitsInVain(since time.Duration) bool {
-	return (c.attempts > 0 || c.deferral.waits) && c.spent >= since && (c.demand.kind != lengthy || len(c.flights) == 0)
-}
-
-func (c *Call) noteMissed(g *group) {
-	if c.demand.kind != ungated && g.pulse != nil && c.waitsInVain(patience) {
-		g.pulse.missed.note(c.now)
-	}
-}
-
-// Silent reports whether calls wait in vain for an owner's shard, which serves none. Those may wait for reasons
-// of their own, so now and then it reports false, to let another call find out.
-func (s *Session) Silent(owner string) bool {
-	r := s.routes.Load()
-	if r == nil || len(r.shards) == 0 {
-		return false
-	}
-	p, now := r.shardOf(r.placeOf(owner)).pulse, s.host.Elapsed()
-	silent := p.missed.Load() > p.served.Load() && p.missed.ago(now) <= longestGap && p.served.ago(now) >= patience
-	if silent && p.probed.ago(now) >= patience {
-		p.probed.note(now)
-		return false
-	}
-	return silent
-}
-
-// mayWaitFor ends the call unless it reports true.
-func (c *Call) mayWaitFor(g *group) bool {
-	p := g.pulse
-	if c.demand.kind == ungated || p == nil || p.served.ago(c.now) < stoppedAfter {
-		return true
-	}
-	if c.waitsInVain(stoppedAfter) {
-		p.stopped.note(c.now)
-	}
-	if c.stranded.Cost() > 0 || p.stopped.Load() == 0 || p.stopped.ago(c.now) > longestGap {
-		return true
-	}
-	var ok bool
-	if c.stranded, ok = c.session.stranded.TryEnter(admit.Work{Class: admit.Bulk, Owner: memory.Hash{byte(g.id), byte(g.id >> 8), byte(g.id >> 16)}}); !ok {
-		c.fail(errShardStopped)
-	}
-	return ok
 }

@@ -57,7 +57,7 @@ func (c *call) options() []client.CallOption {
 func (c *call) applyOptions(r *session.Request) {
 	r.Validity, r.IdempotencyKey, r.MaxReplyBytes = c.validFor, c.idempotencyKey, c.maxReplyBytes()
 	r.ComputedEmbeddings, r.OnlyRepeat, r.Stalls = c.embedded, c.onlyRepeat, c.demand.stalls
-	r.Part, r.Unhurried = c.part, c.unhurried
+	r.Part, r.Unhurried, r.StrandedRoom = c.part, c.unhurried, c.demand.strandedRoom
 	client.NotAfter(c.notAfter)(r)
 }
 
@@ -197,6 +197,7 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 		return refusal
 	}
 	c.demand = demand{tenant: c.caller.Actor().Key, deadline: c.arrived + c.timeout, body: buffer.Bytes(), url: r.URL, templates: g.Templates}
+	c.demand.strandedRoom = g.gates.strandedRoom
 	if r.Header[api.HeaderTimeout] == nil {
 		c.demand.impatient, c.demand.stalls = true, &g.gates.cpu.stalls
 	}

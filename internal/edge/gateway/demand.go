@@ -32,6 +32,8 @@ type demand struct {
 	stalls     *admit.Stalls // then, those after which it may wait long
 	operations int           // at most
 
+	strandedRoom int64 // as in session.Request
+
 	body      []byte
 	url       *url.URL
 	templates Templates

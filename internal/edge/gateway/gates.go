@@ -25,6 +25,7 @@ type gates struct {
 	// These count bytes.
 	requests, replies, embeddings *admit.Gate
 	leanBytes                     int64
+	strandedRoom                  int64 // half of the requests, which leaves each key some
 
 	forShards atomic.Int64 // calls that are among the requests, or wait for a silent shard before those
 }
@@ -37,9 +38,10 @@ func newGates(memoryBytes int64) *gates {
 			Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2,
 			Grace: grace, MaxImpatient: maxImpatient * runtime.GOMAXPROCS(0),
 		}),
-		replies:    admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
-		embeddings: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
-		leanBytes:  min(memoryBytes/8/maxRequests, int64(replySizes[0])),
+		replies:      admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
+		embeddings:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
+		leanBytes:    min(memoryBytes/8/maxRequests, int64(replySizes[0])),
+		strandedRoom: max(maxRequests, memoryBytes/8/int64(replySizes[0])) / 2,
 	}
 }
 

@@ -8,11 +8,12 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	"github.com/lanternway/lethe/internal/session"
 )
 
-// Calls to a shard that is silent keep their places, and would soon have them all. For some seconds nothing tells
-// its outage from a failover, after which they would be served. So further ones wait before the gates, where they
-// hold only their connection and their body, and are refused only when those run out too.
+// Calls to a shard that is silent keep their places, and would soon have so many that the oldest had to give up.
+// So further ones wait before the gates, where they hold only their connection and their body, and are refused only
+// when those run out too.
 
 const silencePoll = 200 * time.Millisecond
 
@@ -26,20 +27,21 @@ func (g *gateway) awaitShard(ctx context.Context, w http.ResponseWriter, c *call
 		w = ofTool.client
 	}
 	x, connected := w.(*httpserver.Exchange)
-	halfFull := func() bool { return g.gates.requests.Held() > g.gates.requests.Limit()/2 }
+	busy := func() bool { return g.gates.requests.Held() > g.gates.requests.Limit()/4 }
 	inTheWay := func() bool { return connected && x.KeepsOthersOut(g.gates.forShards.Load()) }
-	if !halfFull() && !inTheWay() {
+	if !busy() && !inTheWay() {
 		return nil
 	}
 	g.gates.forShards.Add(1)
 	defer g.gates.forShards.Add(-1)
 	owner := c.demand.ownerName()
 	c.demand.owner = hashOfOwner(owner)
+	deadline := min(c.demand.deadline, c.arrived+session.DefaultTimeout)
 	for owner != "" && g.isSilent(owner) {
 		switch {
-		case inTheWay(), ctx.Err() != nil, host.Elapsed()+silencePoll >= c.demand.deadline:
+		case inTheWay(), ctx.Err() != nil, host.Elapsed()+silencePoll >= deadline:
 			return errShardSilent
-		case !halfFull():
+		case !busy():
 			return nil
 		}
 		time.Sleep(silencePoll)

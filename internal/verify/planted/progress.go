@@ -63,7 +63,7 @@ var progressBugs = []bug{
 	{
 		name: "every-call-asks", promise: check.Available,
 		mistake: "Each call that waits for a failover goes on asking all replicas.",
-		edits:   []edit{{"session/call.go", ` || !c.mayAsk(g)`, ``}},
+		edits:   []edit{{"session/call.go", `!c.mayAsk(g) || `, ``}},
 		test:    test{"session", "TestCallsThatWaitForAFailoverDoNotAllAsk"},
 	},
 	{
