@@ -12,8 +12,9 @@ const (
 	mostOfLoop  = 0.8
 	// A re-key works beside the loop, and giving the shards back would not lessen that.
 	besideLoop = 1
-	// Below so many requests a second there is little to share, and nothing moves.
-	leastRate = 200
+	// Below so many requests a second there is little to share, and nothing moves. A turn whose reads
+	// leave together is two requests, so a node with 100 turns a second must be well above it.
+	leastRate = 100
 	steadyFor = 2 * time.Second
 	averaged  = 500 * time.Millisecond
 

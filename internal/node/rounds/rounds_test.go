@@ -52,6 +52,7 @@ func TestLeadersGatherOnlyUnderLightLoadAndComeToRest(t *testing.T) {
 		last             wire.Mood
 	}{
 		"light":       {well, 3000, 0.2, 0.5, 1, wire.Inviting},
+		"few turns":   {well, 150, 0.1, 0.2, 1, wire.Inviting},
 		"idle":        {well, 10, 0.01, 0.01, 0, wire.Content},
 		"heavy":       {well, 30000, 1, 2, 0, wire.Busy},
 		"sick":        {rounds.Sample{}, 3000, 0.2, 0.5, 0, wire.Content},
