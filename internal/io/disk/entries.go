@@ -51,8 +51,13 @@ func (s *Store) withEntries(span kv.Span, scan pairs) pairs {
 	if !mayHoldEntries(span) {
 		return scan
 	}
+	return merge(only(false, scan), s.entriesIn(span))
+}
+
+// entriesIn yields those of a span as last committed, from the commit log or from Pebble.
+func (s *Store) entriesIn(span kv.Span) pairs {
 	return func(yield func(key, value []byte) bool) {
-		if s.Err() != nil {
+		if s.Err() != nil || !mayHoldEntries(span) {
 			return
 		}
 		// The refs come first: an entry loses its ref only once Pebble has it.
@@ -62,20 +67,54 @@ func (s *Store) withEntries(span kv.Span, scan pairs) pairs {
 			Start: slices.MaxFunc([][]byte{span.Start, logSpace.Start}, bytes.Compare),
 			End:   slices.MinFunc([][]byte{span.End, logSpace.End}, bytes.Compare),
 		}))
-		merge(only(false, scan), merge(s.fetchAll(refs), shed))(yield)
+		merge(s.fetchAll(refs), shed)(yield)
 	}
 }
 
+// fetchAll reads the entries that lie together at once.
 func (s *Store) fetchAll(refs []entryRef) pairs {
 	return func(yield func(key, value []byte) bool) {
-		var value []byte
-		for i := range refs {
-			if value = s.fetch(refs[i], value); s.Err() != nil || value != nil && !yield(refs[i].key[:], value) {
-				return
+		var near stretch
+		var alone []byte
+		for rest := refs; len(rest) > 0; rest = rest[len(near.refs):] {
+			err := near.read(&s.log, rest)
+			for _, ref := range near.refs {
+				value := near.entry(ref)
+				if err != nil || ref.check(value) != nil { // its file may have gone, or ended, since the refs were found
+					alone = s.fetch(ref, alone)
+					value = alone
+				}
+				if s.Err() != nil || value != nil && !yield(ref.key[:], value) {
+					return
+				}
 			}
 		}
 	}
 }
+
+// A stretch is a part of the commit log, and the entries for which it was read.
+type stretch struct {
+	refs []entryRef
+	data []byte
+}
+
+// read takes the first of the entries, and as many after it as lie close behind.
+func (st *stretch) read(log *commitLog, refs []entryRef) error {
+	const maxGapBytes, maxBytes = 16 << 10, 256 << 10
+	start, n := refs[0].at, 1
+	limit := min(start+maxBytes, log.endOfFile(start))
+	for ; n < len(refs); n++ {
+		end, next := refs[n-1].end(), refs[n]
+		if next.at < end || next.at > end+maxGapBytes || next.end() > limit {
+			break
+		}
+	}
+	size := int(refs[n-1].end() - start)
+	st.refs, st.data = refs[:n], slices.Grow(st.data[:0], size+1)[:size] // not nil
+	return log.read(st.data, start)
+}
+
+func (st *stretch) entry(ref entryRef) []byte { return st.data[ref.at-st.refs[0].at:][:ref.size] }
 
 // only yields the entries of a scan, or the rest.
 func only(entries bool, scan pairs) pairs {

@@ -146,6 +146,18 @@ func (l *commitLog) count() int {
 	return len(l.files)
 }
 
+// endOfFile returns where the first file after a position begins.
+func (l *commitLog) endOfFile(at position) position {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	for _, f := range l.files {
+		if f.start > at {
+			return f.start
+		}
+	}
+	return unknown
+}
+
 var errRemoved = errors.New("that part of the commit log has been removed")
 
 // read fills data from a position.

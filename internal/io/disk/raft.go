@@ -20,8 +20,7 @@ func (b *batch) DropEntries(group wire.GroupID, lo, hi uint64) {
 
 // ReadEntries implements kv.LogReader.
 func (s *Store) ReadEntries(group wire.GroupID, lo, hi uint64, use func(entry []byte) error) (err error) {
-	noOtherKeys := func(func(key, value []byte) bool) {}
-	for _, entry := range s.withEntries(layout.Entries(group, lo, hi), noOtherKeys) {
+	for _, entry := range s.entriesIn(layout.Entries(group, lo, hi)) {
 		if err = use(entry); err != nil {
 			break
 		}

@@ -1,13 +1,18 @@
 package disk_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -90,4 +95,34 @@ func followLogModel(t *rapid.T, store kv.Store, shed func(), losePower func() kv
 		"restart": func(t *rapid.T) { must(t, store.Sync()); store = losePower() },
 		"":        func(t *rapid.T) { expect(groups.Draw(t, "group"), indexes.Draw(t, "lo"), indexes.Draw(t, "hi")) },
 	})
+}
+
+func TestEntriesThatLieTogetherAreReadTogether(t *testing.T) {
+	const written = 2000 // in several files
+	var reads atomic.Int64
+	store := open(t, faulty(vfs.NewMem(), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "commits-") {
+			reads.Add(1)
+		}
+		return nil
+	}))
+	entry := func(index uint64) []byte { return fmt.Appendf(nil, "%300d", index) }
+	for index := range uint64(written) {
+		b := store.Batch()
+		b.AppendEntry(1, index, entry(index))
+		must(t, b.Commit())
+		must(t, store.Sync())
+	}
+	var next uint64
+	must(t, store.ReadEntries(1, 0, written, func(got []byte) error {
+		if !bytes.Equal(got, entry(next)) {
+			t.Errorf("entry %d is %q", next, got)
+		}
+		next++
+		return nil
+	}))
+	if next != written || reads.Load() > written/20 {
+		t.Errorf("%d entries of %d took %d reads", next, written, reads.Load())
+	}
+	must(t, store.Close())
 }

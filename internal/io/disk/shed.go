@@ -2,8 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"slices"
-	"sort"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
@@ -90,19 +88,14 @@ func (s *Store) removeShed() error {
 // empty gives Pebble all that is live in the oldest file that is still needed. That is mostly a
 // few entries of idle groups, so it reads only the stretches in which they lie.
 func (s *Store) empty(end position) error {
-	const stretchBytes = 256 << 10
 	s.awaitCommit()
 	s.drain() // or a delete that is older than an entry could follow it into Pebble
-	var stretch []byte
-	for refs := s.entries.before(end); len(refs) > 0; {
-		n := max(sort.Search(len(refs), func(i int) bool { return refs[i].end() > refs[0].at+stretchBytes }), 1)
-		size := int(refs[n-1].end() - refs[0].at)
-		stretch = slices.Grow(stretch[:0], size)[:size]
-		if err := s.log.read(stretch, refs[0].at); err != nil {
+	var near stretch
+	for refs := s.entries.before(end); len(refs) > 0; refs = refs[len(near.refs):] {
+		if err := near.read(&s.log, refs); err != nil {
 			return err
 		}
-		s.moveEntries(refs[:n], stretch)
-		refs = refs[n:]
+		s.moveEntries(&near)
 	}
 	s.pending.handing.Lock()
 	defer s.pending.handing.Unlock()
@@ -119,16 +112,16 @@ func (s *Store) awaitCommit() {
 
 // moveEntries moves those of a stretch that are still live. Should one be deleted
 // meanwhile, that write reaches Pebble after this one.
-func (s *Store) moveEntries(refs []entryRef, stretch []byte) {
+func (s *Store) moveEntries(near *stretch) {
 	s.pending.handing.Lock()
 	defer s.pending.handing.Unlock()
-	b := s.newBatch(len(stretch))
-	for _, ref := range refs {
+	b := s.newBatch(len(near.data))
+	for _, ref := range near.refs {
 		if now, _ := s.entries.find(ref.key[:]); now == ref {
-			value := stretch[ref.at-refs[0].at:][:ref.size]
+			value := near.entry(ref)
 			s.blow(cmp.Or(ref.check(value), b.Set(ref.key[:], value, nil)))
 		}
 	}
 	s.hand(b)
-	s.entries.forget(refs)
+	s.entries.forget(near.refs)
 }

@@ -95,6 +95,19 @@ func (r *fieldReader) bytes(field protowire.Number) []byte {
 	return slices.Clip(value)
 }
 
+// A parsedEntry has room for its own numbers, and its data points into what was parsed.
+type parsedEntry struct {
+	raftpb.Entry
+	kind        raftpb.EntryType
+	term, index uint64
+}
+
+func (e *parsedEntry) parse(r fieldReader) (ok bool) {
+	e.Type, e.Term, e.Index = readNumber(&r, entryType, &e.kind), readNumber(&r, entryTerm, &e.term), readNumber(&r, entryIndex, &e.index)
+	e.Data = r.bytes(entryData)
+	return len(r) == 0
+}
+
 func parseAppend(r fieldReader) (_ *raftpb.Message, ok bool) {
 	m := new(struct {
 		raftpb.Message
@@ -107,16 +120,10 @@ func parseAppend(r fieldReader) (_ *raftpb.Message, ok bool) {
 	for ahead := r; ahead.bytes(messageEntries) != nil; {
 		count++
 	}
-	entries := make([]struct {
-		raftpb.Entry
-		kind        raftpb.EntryType
-		term, index uint64
-	}, count)
+	entries := make([]parsedEntry, count)
 	m.Entries = make([]*raftpb.Entry, count)
 	for i := range entries {
-		e, fields := &entries[i], fieldReader(r.bytes(messageEntries))
-		e.Type, e.Term, e.Index = readNumber(&fields, entryType, &e.kind), readNumber(&fields, entryTerm, &e.term), readNumber(&fields, entryIndex, &e.index)
-		if e.Data, m.Entries[i] = fields.bytes(entryData), &e.Entry; len(fields) > 0 {
+		if m.Entries[i] = &entries[i].Entry; !entries[i].parse(r.bytes(messageEntries)) {
 			return nil, false
 		}
 	}

@@ -102,11 +102,17 @@ func (l *Log) load(r kv.Reader) error {
 			return err
 		}
 	}
-	err := l.each(0, math.MaxUint64, func(entry *raftpb.Entry) error {
+	var entry parsedEntry // a start reads whole logs, and keeps none of their data
+	err := l.store.ReadEntries(l.group, 0, math.MaxUint64, func(stored []byte) error {
+		if !entry.parse(stored) {
+			if err := proto.Unmarshal(stored, &entry.Entry); err != nil {
+				return err
+			}
+		}
 		if entry.GetIndex() != l.Last().Index+1 {
 			return fmt.Errorf("entry %d is missing", l.Last().Index+1)
 		}
-		l.push(entry)
+		l.push(&entry.Entry)
 		return nil
 	})
 	if err != nil {
@@ -116,17 +122,6 @@ func (l *Log) load(r kv.Reader) error {
 		return fmt.Errorf("the applied entry %d is not in it", l.applied)
 	}
 	return nil
-}
-
-// each decodes the stored entries from lo up to, but not including, hi.
-func (l *Log) each(lo, hi uint64, use func(*raftpb.Entry) error) error {
-	return l.store.ReadEntries(l.group, lo, hi, func(stored []byte) error {
-		entry := &raftpb.Entry{}
-		if err := proto.Unmarshal(stored, entry); err != nil {
-			return err
-		}
-		return use(entry)
-	})
 }
 
 func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
@@ -368,9 +363,10 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 var ErrUnreadable = errors.New("the Raft log is unreadable")
 
 func (l *Log) read(lo, hi uint64) (entries []*raftpb.Entry, err error) {
-	err = l.each(lo, hi, func(entry *raftpb.Entry) error {
+	err = l.store.ReadEntries(l.group, lo, hi, func(stored []byte) error {
+		entry := &raftpb.Entry{}
 		entries = append(entries, entry)
-		return nil
+		return proto.Unmarshal(stored, entry)
 	})
 	if err == nil && uint64(len(entries)) != hi-lo {
 		err = errors.New("entries are missing")
