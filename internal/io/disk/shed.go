@@ -16,13 +16,13 @@ import (
 //
 // A file can go only once its entries have been copied, so the log shrinks as the disk fills.
 const (
-	keptFiles       = 16
+	keptFiles       = 4
 	maxKeptFiles    = 40
-	maxWaitingFiles = 6
+	maxWaitingFiles = 2
 	worthKeepingAt  = 32 // a file of which one part in so many is live
 	freePerLogged   = 4  // bytes of free space, for each that the log keeps
 	// Past this many, shedding has fallen behind, and writes wait for it.
-	maxFiles = maxKeptFiles + maxWaitingFiles + 2
+	maxFiles = 48
 )
 
 // ShedLog deletes every file of the commit log that has been written to, once

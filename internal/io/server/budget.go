@@ -8,6 +8,9 @@ const (
 	baseHeapBytes    = 26 << 20 // buffers and the runtime's own, whatever the caches hold
 	minOwnersBytes   = 4 << 20
 	liveTenths       = 6 // of the heap, at most
+
+	// A start reads the whole commit log, so its files do not grow with the node's memory.
+	logFileBytes = 8 << 20
 )
 
 // A budget divides a node's memory.
@@ -33,10 +36,6 @@ func divide(memoryBytes int64) budget {
 	b.heap = max(b.heap, min((live+b.owners)*10/liveTenths, b.heap+memoryBytes/6))
 	return b
 }
-
-// logFileBytes sizes the commit log to outlast Raft's entries at modest rates, and the log of
-// tails, which grows with the owners' share. A restart reads all of it.
-func (b budget) logFileBytes() int64 { return min(max(b.owners/16, 8<<20), 32<<20) }
 
 // outboxBytes bounds the mail that waits for one peer's socket. As much again may be being written.
 func (b budget) outboxBytes() int { return int(min(max(b.owners/8, 2<<20), 16<<20)) }

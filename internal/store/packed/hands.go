@@ -20,7 +20,7 @@ const maxHelpers = 3
 // helpersNeeded is zero until write-back has fallen behind, and in a node with little memory.
 // Larger Jobs would make garbage faster than a move that takes turns with them frees it.
 func (s *Store) helpersNeeded() int {
-	behind := s.overBudget(s.sizes.tails*9/8) || len(s.writeBack.long) > maxHelpers
+	behind := s.overBudget(s.sizes.round*9/8) || len(s.writeBack.long) > maxHelpers
 	if collecting := s.passes.collecting; !behind || !s.writeBack.ample || collecting != nil && collecting.more {
 		return 0
 	}

@@ -121,16 +121,18 @@ type Store struct {
 	weights  weights
 }
 
-// maxTailsBytes bounds what a start must replay.
-const maxTailsBytes = 256 << 20
+// A start builds the tails again from their log, so they are written back early, whatever the node's memory.
+// The rest of their room is for bursts, which then need not wait.
+const maxRoundBytes, maxTailsBytes = 24 << 20, 256 << 20
 
 // sizes are in bytes.
 type sizes struct {
 	page     int
-	head     int // its rows
-	postings int // that a head holds
-	tail     int // above which one owner does not wait for its turn
-	tails    int64
+	head     int   // its rows
+	postings int   // that a head holds
+	tail     int   // above which one owner does not wait for its turn
+	round    int64 // of all tails, above which they are written back
+	tails    int64 // their budget
 	segment  int
 }
 
@@ -138,7 +140,7 @@ type sizes struct {
 func Open(keys kv.Store, opts Options) (*Store, error) {
 	memoryBytes, page := cmp.Or(opts.MemoryBytes, 128<<20), cmp.Or(opts.PageBytes, 16<<10)
 	tails := min(memoryBytes/3, maxTailsBytes)
-	s := &Store{keys: keys, sizes: sizes{page: page, head: 6 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
+	s := &Store{keys: keys, sizes: sizes{page: page, head: 6 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), round: min(tails, maxRoundBytes), tails: tails, segment: 1024 * page}}
 	s.tails.init()
 	s.states.init(memoryBytes/12, &s.values)
 	s.roots.init(memoryBytes/6, &s.values)

@@ -83,7 +83,7 @@ func (s *Store) measureLog() { s.log.needed.Store(s.log.end.bytes - s.writeBack.
 
 func (s *Store) wantsRound() bool {
 	needless := s.tails.bytes.Load() == 0 && s.log.first < s.log.end.index
-	return s.overBudget(s.sizes.tails) || s.log.first < s.writeBack.flushTo || needless
+	return s.overBudget(s.sizes.round) || s.log.first < s.writeBack.flushTo || needless
 }
 
 // HasJob reports whether there is anything to write back.
