@@ -6,22 +6,21 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
-// The commit log keeps this many files. That lets the
-// entries of busy groups die in it, and bounds what a restart reads. Old files
-// then wait for Pebble's next flush, but no more than maxWaitingFiles of them.
+// A start reads the whole commit log, so it keeps few files. The live entries of older ones move
+// into Pebble, and those files then wait for its next flush, but no more than maxWaitingFiles of them.
 //
 // The log of tails is as long as write-back's round, and would otherwise take every row
-// into Pebble a second time. So more files are kept for it, and likewise for the long logs of groups
-// in which a replica lags. A few entries of idle groups are cheaper to copy.
+// into Pebble a second time. So up to maxKeptFiles are kept for it, and likewise for the logs of groups
+// that are busy, or in which a replica lags. A few entries of idle groups are cheaper to copy.
 //
 // A file can go only once its entries have been copied, so the log shrinks as the disk fills.
 const (
 	keptFiles       = 4
-	maxKeptFiles    = 40
+	maxKeptFiles    = 16
 	maxWaitingFiles = 2
 	worthKeepingAt  = 32 // a file of which one part in so many is live
 	freePerLogged   = 4  // bytes of free space, for each that the log keeps
-	// Past this many, shedding has fallen behind, and writes wait for it.
+	// Past this many, shedding has fallen behind, and writes wait for it. Earlier binaries left fewer.
 	maxFiles = 48
 )
 

@@ -19,7 +19,7 @@ func TestMoreFilesAreKeptOnlyForTailsAndLongLogs(t *testing.T) {
 		live        int // bytes in each file
 		written     int // files
 		least, most int
-	}{{1, few, 30, 4, 6}, {1, many, 30, 30, 32}, {1, many, 60, 40, 42}, {layout.TailLog, few, 30, 30, 32}, {layout.TailLog, many, 60, 40, 42}} {
+	}{{1, few, 30, 4, 6}, {1, many, 12, 12, 14}, {1, many, 60, 16, 18}, {layout.TailLog, few, 12, 12, 14}, {layout.TailLog, many, 60, 16, 18}} {
 		fs := vfs.NewMem()
 		store := open(t, fs)
 		for index := range uint64(c.written) {
