@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -127,7 +128,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
 		cfg.Thrift, cfg.Budget, cfg.Sleepers = &n.thrift, n.budget, &n.sleep.sleepers
 	}
-	if g.replica, err = replica.Open(cfg, g, n.keys, n.startedAt); err != nil {
+	if g.replica, err = replica.Open(cfg, g, n.keys, cmp.Or(n.cfg.OpeningSince, n.startedAt)); err != nil {
 		return err
 	}
 	g.health.Replica = g.replica

@@ -64,6 +64,9 @@ type Config struct {
 	BadManifest bool
 	// Boot names this run of the machine, throughout which the Host's elapsed clock goes on. Empty is unknown.
 	Boot string
+	// OpeningSince is when the process began to open its store, on that clock. Zero is now. Replicas count the promise
+	// that they may have forgotten from then, so the process must already have held the node's directory and address.
+	OpeningSince time.Duration
 	// TrustClocks takes the first agreed time however late it is. See clock.MaxGap.
 	TrustClocks bool
 

@@ -61,6 +61,14 @@ var linearizableBugs = []bug{
 		sign: twoLeaders,
 	},
 	{
+		name: "forgotten-promise-is-counted-too-early", promise: check.Linearizable,
+		mistake: "A follower that restarts counts its promise from a time at which its last process still ran.",
+		edits: []edit{{"node/group.go",
+			`cmp.Or(n.cfg.OpeningSince, n.startedAt)`,
+			`cmp.Or(n.cfg.OpeningSince, n.startedAt)-wire.LongestBound/2`}},
+		test: test{"node", "TestAForgottenPromiseRunsWhileTheStoreOpens"},
+	},
+	{
 		name: "new-promise-replaces-forgotten", promise: check.Linearizable,
 		mistake: "A follower that has restarted votes at once for a node to which it has promised since.",
 		edits: []edit{{"raft/replica/promise.go",
