@@ -16,7 +16,6 @@ import (
 	"github.com/lanternway/lethe/internal/control/templates"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/edge/embed"
-	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func TestAValuePastItsLimitsIsNotEmbedded(t *testing.T) {
@@ -57,21 +56,22 @@ func TestABodysNamesAreBoundedAndChargedTogether(t *testing.T) {
 	}
 }
 
+// The labels and the bound are a twentieth of the largest, since a slow machine reads no page of 4 MB within a reply's validity.
 func TestAListingOfItemsNamespacesIsBounded(t *testing.T) {
-	longtest.Mark(t)
 	t.Parallel()
 	var template Template
 	if err := template.UnmarshalText([]byte("{owner}")); err != nil {
 		t.Fatal(err)
 	}
-	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Templates: Templates{template}}})
+	doors := Doors{Templates: Templates{template}, namespacesBytes: maxPageBytes / 20}
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors})
 	c.ok(api.PathItemNamespaces, `{"prefix": ["ana"]}`)
 	const batches, size = 13, 500
 	for batch := batches - 1; batch >= 0; batch-- { // a scan that meets them in order is quicker
 		puts := make([]string, size)
 		for i := range puts {
 			n := size*(batch+1) - 1 - i
-			last := strings.Repeat("x", 4000)
+			last := strings.Repeat("x", 4000/20)
 			if n%size < 2 {
 				last = "ana"
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -144,7 +145,7 @@ func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit
 			all, size = append(all, labels), size+search.LabelBytes(labels)
 		}
 		switch {
-		case size > maxPageBytes:
+		case size > cmp.Or(c.doors.namespacesBytes, maxPageBytes):
 			return nil, errReplyTooLarge
 		case page.Cursor == nil || len(all) == limit:
 			return all, nil
