@@ -6,6 +6,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -34,6 +35,15 @@ func ReadFamilies(s *Store) { s.readFamilies() }
 
 // ShedOldFiles does the background work of the commit log.
 func ShedOldFiles(s *Store) error { return s.shedOldFiles() }
+
+// DateLogFiles says when all files of the commit log began.
+func DateLogFiles(s *Store, at time.Time) {
+	s.log.listing.Lock()
+	defer s.log.listing.Unlock()
+	for i := range s.log.files {
+		s.log.files[i].listedAt = at
+	}
+}
 
 // AwaitReserve returns once the reserve has followed all that came before.
 func AwaitReserve(s *Store) {

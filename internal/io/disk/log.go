@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,8 +43,9 @@ type commitLog struct {
 }
 
 type logFile struct {
-	start  position
-	reader vfs.File
+	start    position
+	reader   vfs.File
+	listedAt time.Time
 }
 
 const logName, draftName = "commits-%016x.log", "commits-next.log"
@@ -120,7 +122,7 @@ func (l *commitLog) list(start position) error {
 	if err == nil {
 		l.listing.Lock()
 		defer l.listing.Unlock()
-		l.files = append(l.files, logFile{start, reader})
+		l.files = append(l.files, logFile{start, reader, time.Now()})
 	}
 	return err
 }

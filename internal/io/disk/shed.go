@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
@@ -13,15 +14,20 @@ import (
 // into Pebble a second time. So up to maxKeptFiles are kept for it, and likewise for the logs of groups
 // that are busy, or in which a replica lags. A few entries of idle groups are cheaper to copy.
 //
+// In a flood of writes even those would all be copied, just before they die. So young files count
+// only towards maxYoungFiles.
+//
 // A file can go only once its entries have been copied, so the log shrinks as the disk fills.
 const (
 	keptFiles       = 4
 	maxKeptFiles    = 16
+	maxYoungFiles   = 40
 	maxWaitingFiles = 2
-	worthKeepingAt  = 32 // a file of which one part in so many is live
-	freePerLogged   = 4  // bytes of free space, for each that the log keeps
-	// Past this many, shedding has fallen behind, and writes wait for it. Earlier binaries left fewer.
-	maxFiles = 48
+	youngFor        = 40 * time.Second // as long as a group keeps an entry that all its replicas have
+	worthKeepingAt  = 32               // a file of which one part in so many is live
+	freePerLogged   = 4                // bytes of free space, for each that the log keeps
+	// Past this many, shedding has fallen behind, and writes wait for it.
+	maxFiles = maxYoungFiles + 8
 )
 
 // ShedLog deletes every file of the commit log that has been written to, once
@@ -44,12 +50,16 @@ func (s *Store) filesAffordable() int {
 }
 
 func (s *Store) filesToKeep(files []logFile) int {
+	most := maxKeptFiles
+	for most < min(len(files), maxYoungFiles) && time.Since(files[len(files)-most].listedAt) < youngFor {
+		most++
+	}
 	oldest, found := s.entries.firstOf(layout.TailLog)
 	kept := keptFiles
-	for found && kept < min(len(files), maxKeptFiles) && files[len(files)-kept].start >= oldest {
+	for found && kept < min(len(files), most) && files[len(files)-kept].start >= oldest {
 		kept++
 	}
-	for i := max(len(files)-maxKeptFiles, 0); i < len(files)-kept; i++ {
+	for i := max(len(files)-most, 0); i < len(files)-kept; i++ {
 		if s.entries.bytesBetween(files[i].start, files[i+1].start) > int(s.log.fileBytes/worthKeepingAt) {
 			return len(files) - i
 		}

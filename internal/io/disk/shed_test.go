@@ -14,14 +14,20 @@ import (
 
 func TestMoreFilesAreKeptOnlyForTailsAndLongLogs(t *testing.T) {
 	const few, many = 100, 100 << 10
+	young, old := time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
 	for _, c := range []struct {
-		group       wire.GroupID
-		live        int // bytes in each file
-		written     int // files
-		least, most int
-	}{{1, few, 30, 4, 6}, {1, many, 12, 12, 14}, {1, many, 60, 16, 18}, {layout.TailLog, few, 12, 12, 14}, {layout.TailLog, many, 60, 16, 18}} {
+		group   wire.GroupID
+		live    int // bytes in each file
+		written int // files
+		began   time.Time
+		kept    int
+	}{
+		{1, few, 30, young, 4}, {1, many, 30, young, 30}, {1, many, 60, young, 40}, {1, many, 30, old, 16},
+		{layout.TailLog, few, 30, young, 30}, {layout.TailLog, many, 60, young, 40}, {layout.TailLog, few, 30, old, 16},
+	} {
 		fs := vfs.NewMem()
 		store := open(t, fs)
+		release := disk.HoldShedding(store)
 		for index := range uint64(c.written) {
 			b := store.Batch()
 			b.AppendEntry(c.group, index, make([]byte, c.live))
@@ -30,8 +36,10 @@ func TestMoreFilesAreKeptOnlyForTailsAndLongLogs(t *testing.T) {
 			must(t, b.Commit())
 			must(t, store.Sync())
 		}
+		disk.DateLogFiles(store, c.began)
+		release()
 		must(t, disk.ShedOldFiles(store))
-		if files := len(logFiles(t, fs)); files < c.least || files > c.most {
+		if files := len(logFiles(t, fs)); files < c.kept || files > c.kept+2 {
 			t.Errorf("of %d files with %d bytes of log %d, %d are left", c.written, c.live, c.group, files)
 		}
 		must(t, store.Close())
