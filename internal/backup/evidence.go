@@ -33,6 +33,7 @@ type journals struct {
 	restores int
 	// adoptions is the number of the stream's last one, if the journals must show that they have gone on since.
 	adoptions uint64
+	arrivals  *arrivals // nil if the notes beyond a mark all count
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
@@ -98,7 +99,7 @@ func (j *journals) notes(after Position, visit func(Note)) error {
 
 // notesBeyond is notes, but visits only those after a number.
 func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) error {
-	runs, err := j.runsAfter(after)
+	runs, mark, err := j.runsAfter(after)
 	if err != nil {
 		return err
 	}
@@ -108,6 +109,7 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 	}
 	end, isCut := j.cut[after.Shard]
 	have := after.Note
+	var unmarked []numberedNote
 	for len(runs) > 0 {
 		var names []string
 		for i := 0; i < min(len(runs), fetchedRuns) && runs[i].first <= have+fetchedNotes; i++ {
@@ -125,37 +127,49 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 				return fmt.Errorf("%w: %s %w", ErrGap, names[i], ErrDamaged)
 			}
 			for _, note := range content[len(content)-int(fresh):] {
-				if have++; (!isCut || have <= end) && have > beyond && !void.has(have) {
-					note.bringUnder(j.ceiling)
-					note.restores = j.restores
+				note.bringUnder(j.ceiling)
+				note.restores = j.restores
+				switch have++; {
+				case isCut && have > end, have <= beyond, void.has(have):
+				case !isCut && have > mark && j.arrivals != nil:
+					unmarked = append(unmarked, numberedNote{note, have})
+				default:
 					visit(note)
 				}
 			}
 		}
 		runs = runs[len(names):]
 	}
+	kept, err := j.arrivals.count(unmarked)
+	for _, note := range unmarked[:kept] {
+		visit(note.Note)
+	}
+	if kept < len(unmarked) {
+		have = unmarked[kept].number - 1
+	}
 	j.reached[after.Shard] = have
-	return nil
+	return err
 }
 
 // runsAfter returns runs that hold all of a shard's notes after a position. Each adds some.
-func (j *journals) runsAfter(after Position) (needed []run, _ error) {
+// It also returns the last note that is marked.
+func (j *journals) runsAfter(after Position) (needed []run, mark uint64, _ error) {
 	if err := j.checkAdopted(after.Shard); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	b, stream := j.bucket, j.stream
 	// Marks come first, so that they promise no run that was written meanwhile.
 	marks, err := listMarks(b, stream, after.Shard)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	runs, err := listRuns(b, stream, after.Shard)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	prefix := journalPrefix(stream, after.Shard)
 	if !reaches(marks, after.Note) {
-		return nil, fmt.Errorf("%w: %s lacks the mark of where shard %d's journal ends", ErrGap, prefix, after.Shard)
+		return nil, 0, fmt.Errorf("%w: %s lacks the mark of where shard %d's journal ends", ErrGap, prefix, after.Shard)
 	}
 	missing := func(first, last uint64) error {
 		which := fmt.Sprintf("notes %d to %d", first, last)
@@ -165,11 +179,12 @@ func (j *journals) runsAfter(after Position) (needed []run, _ error) {
 		return fmt.Errorf("%w: %s lacks %s of shard %d's journal", ErrGap, prefix, which, after.Shard)
 	}
 
+	mark = marks[len(marks)-1].last
 	end, isCut := j.cut[after.Shard]
 	if !isCut {
-		end = marks[len(marks)-1].last
+		end = mark
 		if runs, err = j.settled(after.Shard, runs, end); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 
@@ -180,16 +195,16 @@ func (j *journals) runsAfter(after Position) (needed []run, _ error) {
 			break
 		}
 		if r.first > have+1 {
-			return nil, missing(have+1, r.first-1)
+			return nil, 0, missing(have+1, r.first-1)
 		}
 		if r.last > have {
 			needed, have = append(needed, r), r.last
 		}
 	}
 	if have < end {
-		return nil, missing(have+1, end)
+		return nil, 0, missing(have+1, end)
 	}
-	return needed, nil
+	return needed, mark, nil
 }
 
 // settled lists again if runs go beyond the mark. A listing may miss a run that is written

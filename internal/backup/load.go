@@ -105,6 +105,9 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 				l.reaches = append(l.reaches, wire.PlannedReach{Reach: wire.Reach{Range: part.Range, Until: part.Time}})
 			}
 		}
+		for _, planned := range l.reaches {
+			l.source.own.arrivals.add(planned.Reach)
+		}
 	}
 	replayed := l.load.Next.Replayed
 	full := func() bool {

@@ -97,9 +97,19 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 	}
 	plan.LaterCommits = fewest.since(plan.Rules)
 	if claim != 0 && s.last.cut == nil {
-		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
+		err = s.makeCut(claim, increments)
 	}
 	return plan, kept, err
+}
+
+// makeCut first calls off the parcels that are on their way, whose writes may follow notes that it leaves out.
+func (s *source) makeCut(claim uint64, increments *proof) error {
+	if increments != nil && len(increments.search.unfinished) > 0 {
+		if err := s.bucket.Delete(increments.search.unfinished...); err != nil {
+			return err
+		}
+	}
+	return s.bucket.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 }
 
 // openChosen refuses a backup that cannot be the base of a restore.

@@ -82,7 +82,9 @@ func (s *source) findIncrements(backup, until memory.Time) (*proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, q.run(s)
+	err = q.run(s)
+	s.own.arrivals.add(q.reaches()...)
+	return p, err
 }
 
 // planReach takes each range as near to the search's time as its increments go, and says how far all are whole.

@@ -88,7 +88,7 @@ func (w *Watch) readMissed(b Bucket, mark uint64, missed *Missed) error {
 		return err
 	}
 	bytes, shard := 0, w.Last.Shard
-	// A run beyond the mark may be confirmed yet, and a restore reads it in any case.
+	// A run beyond the mark may be confirmed yet, and a restore may take it in any case.
 	err = j.notesBeyond(Position{shard, min(w.Last.Note, mark)}, w.Last.Note, func(note Note) {
 		if bytes += len(wire.JSON(note)); bytes <= maxMissedBytes {
 			missed.Notes = append(missed.Notes, note)

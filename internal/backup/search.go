@@ -33,6 +33,8 @@ type search struct {
 	patches []wire.Part
 	damaged []error // parcels, whose ranges and spans are unknown
 	leftOut []Tray  // of the backups whose increments are all too late
+
+	unfinished []string // parcels
 }
 
 func (q *search) run(s *source) error {
@@ -59,6 +61,9 @@ func (q *search) in(b Bucket, t Tray) error {
 			return nil
 		}
 		damaged, err := t.parcels(b, memory.LastTime, func(name string, parcel increments) bool {
+			if parcel == nil {
+				q.unfinished = append(q.unfinished, name)
+			}
 			for _, in := range parcel {
 				q.add(link{Increment: in, node: t.Node, parcel: name})
 			}
@@ -148,6 +153,15 @@ func (q *search) linksOf(places wire.Range) (links []link) {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Range.First, b.Range.First), cmp.Compare(a.Range.Last, b.Range.Last))
 	})
 	return links
+}
+
+// reaches returns where the last link of each range ends, whether or not a route leads there.
+func (q *search) reaches() (all []wire.Reach) {
+	for r, links := range q.links {
+		last := slices.MaxFunc(links, func(a, b link) int { return cmp.Compare(a.To, b.To) })
+		all = append(all, wire.Reach{Range: r, Until: last.To})
+	}
+	return all
 }
 
 // patchesOf returns those of such a range that are later than a part, newest first.

@@ -164,7 +164,7 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 			s.last.ceiling = ceiling
 		}
 		if i == 0 {
-			s.own = s.last
+			s.own, s.last.arrivals = s.last, newArrivals(b, stream)
 			continue
 		}
 		if s.knowsBases() {

@@ -27,6 +27,12 @@ func (g *group) TookOver() time.Duration { return g.tookOver }
 // WritesLate implements evidence.Shard.
 func (g *group) WritesLate(now time.Duration) string { return g.upkeep.WritesLate(now) }
 
+// AwaitedWrites implements evidence.Shard.
+func (g *group) AwaitedWrites(s *backup.Shipment) memory.Time { return g.upkeep.AwaitedWrites(s) }
+
+// Expedite implements evidence.Shard.
+func (g *group) Expedite(upTo memory.Time, then func()) { g.upkeep.Expedite(upTo, then) }
+
 // Outvoted implements evidence.Shard.
 func (g *group) Outvoted() { g.node.suspectClone() }
 

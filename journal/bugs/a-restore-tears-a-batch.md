@@ -4,14 +4,21 @@
 
 **How it showed.** Files were renamed, each in one batch, and the cluster was lost within the lag. After a plain restore, 2 to 6 of 12 were under neither name, though they had been backed up before. A repair whose survivor had missed the batch did the same.
 
-**Cause.** An erase is confirmed once its evidence is at the target. The puts of its batch, and those before it, wait for the next increment.
+**Cause.** An erase is confirmed once its evidence is at the target. The puts of its batch, and those before it, waited for the next increment.
 
-**Open.** The lead was to send a shard's pending changes before its evidence. It was read through and not built, since it is no small change:
+**Fix.** Evidence already goes in two objects: the notes, and then a mark, without which nothing is confirmed. The increments now go between the two, if the shipment erases from an owner whose writes the target lacks. A restore takes notes that have no mark only as far as the increments or a watermark go. So a loss at any moment leaves the move whole or undone, and no stored form has changed. Before it fixes its cut, a restore deletes the placeholders of unfinished parcels, so that none can land behind notes that it has left out.
 
-- An increment leaves only once the target has the evidence up to its end, so that no restore has a write without an earlier erase. To make evidence wait for the increment closes a circle. The two would have to become one object, which is a new stored form.
-- A new leader may lack the earlier changes, and must then write a patch. Erases would wait for a copy of the whole shard.
-- On a full target increments stop, while erases must go on.
+| Way not taken | Why not |
+|---|---|
+| Send the increment first | A restore by `8f6e57b7` could load a row of an epoch that it knows nothing of, and a later erase would miss it. |
+| One object for both | It is a new form, and evidence holds no content, since it outlasts the retention. |
+| Only delay the confirmation | Under load some batch is always between its notes and its increment. |
+| Have every erase wait | Most erases follow no write of their owner, and one of a whole owner spares none. |
 
-A note cannot carry the puts either, since evidence holds no content. What is left is to let increments run ahead of the evidence, have a restore take them only as far as both go, and hold back just the batches that both put and erase.
+**Cost.** Such an erase waits for a parcel, and so do the shard's next ones. A node sends one parcel at a time, which bounds the requests.
 
-**Test.** `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` is expected to fail.
+**What is left.** Erases come first. If a parcel fails or takes 2 s, or the increments have a gap, the mark goes without them, and the status soon says that writes are late. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
+
+**A repair needs store version 8.** The survivor would have to replay the lost increments. Only a new effect of the repair's entry can do that: a put would give new revisions and epochs and pass the checks of a new write, and a restore's load adopts rows into an empty shard but ends none. To refuse such a repair would refuse most under load, for a restore that takes hours.
+
+**Tests.** `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost` restores the target as it was after each write. `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` runs real processes. `TestARepairKeepsAMovedMemory` is expected to fail.

@@ -40,11 +40,13 @@ func newLeader(t *testing.T) *leader {
 	return l
 }
 
-func (l *leader) Shown() *shard.State                    { return l.State() }
-func (*leader) Outvoted()                                {}
-func (*leader) WritesLate(time.Duration) string          { return "" }
-func (*leader) TookOver() time.Duration                  { return 0 }
-func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper { return nil }
+func (l *leader) Shown() *shard.State                      { return l.State() }
+func (*leader) Outvoted()                                  {}
+func (*leader) AwaitedWrites(*backup.Shipment) memory.Time { return 0 }
+func (*leader) Expedite(_ memory.Time, then func())        { then() }
+func (*leader) WritesLate(time.Duration) string            { return "" }
+func (*leader) TookOver() time.Duration                    { return 0 }
+func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper   { return nil }
 
 func (*leader) Voters() []wire.NodeID                        { return []wire.NodeID{1} }
 func (*leader) Outsiders() []wire.NodeID                     { return nil }

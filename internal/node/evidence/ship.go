@@ -35,6 +35,10 @@ type Shard interface {
 	TookOver() time.Duration
 	// WritesLate says why the target lacks its increments, or is empty.
 	WritesLate(now time.Duration) string
+	// AwaitedWrites returns how far a shipment's mark must wait for the shard's increments, or zero.
+	AwaitedWrites(*backup.Shipment) memory.Time
+	// Expedite sends those, once the target has the shipment's notes. It calls then even if it fails.
+	Expedite(upTo memory.Time, then func())
 	// Outvoted says that most voters miss what this node has sent to the target.
 	Outvoted()
 	// Chore logs an entry, and keeps busy set until it is over.
@@ -186,7 +190,10 @@ func (s *Shipper) Ship(now time.Duration) {
 //	3. reads the claim             checks, and reads the claim
 //
 // Each reads the claim only after the notes are at the target that it sees.
+// If the erases spare writes that the target lacks, the leader sends those before the mark.
 func (s *Shipper) send(c *canvass) {
+	awaited := s.shard.AwaitedWrites(c.Shipment)
+	finished := func(err error, now time.Duration) { s.finish(c, err, now) }
 	s.shard.AtAnyTarget(func(b backup.Bucket) error {
 		if err := c.Send(b); err != nil {
 			return err
@@ -194,21 +201,41 @@ func (s *Shipper) send(c *canvass) {
 		if c.Hurried {
 			s.loop.Post(func(now time.Duration) { s.openCanvass(c, now) })
 		}
+		if awaited != 0 {
+			return nil
+		}
 		return c.Finish(b)
 	}, func(err error, now time.Duration) {
-		if c.finished = true; err != nil {
-			s.canvass = nil
-			s.shipmentEnded(c.Shipment, err, now)
+		if awaited == 0 || err != nil {
+			finished(err, now)
 			return
 		}
-		c.endsAt = now + patience
-		if s.canvass == c {
-			s.endCanvass(now)
-			return
-		}
-		s.canvass = c
-		s.ask(now)
+		s.shard.Expedite(awaited, func() {
+			if c.Stream != s.journal().Stream {
+				finished(errGivenUp, s.loop.Now())
+				return
+			}
+			s.shard.AtTarget(c.Finish, finished)
+		})
 	})
+}
+
+var errGivenUp = errors.New("the shard no longer sends to that target")
+
+// finish follows the leader's own requests.
+func (s *Shipper) finish(c *canvass, err error, now time.Duration) {
+	if c.finished = true; err != nil {
+		s.canvass = nil
+		s.shipmentEnded(c.Shipment, err, now)
+		return
+	}
+	c.endsAt = now + patience
+	if s.canvass == c {
+		s.endCanvass(now)
+		return
+	}
+	s.canvass = c
+	s.ask(now)
 }
 
 func (s *Shipper) openCanvass(c *canvass, now time.Duration) {

@@ -17,6 +17,7 @@ type backlog struct {
 	seenAfter memory.Time // the replica has seen every later change,
 	heldAfter memory.Time // holds those after this one, and has sent the rest
 	last      memory.Time
+	cleared   memory.Time // the target has the notes up to this one, though perhaps not their mark
 
 	runs  []run
 	bytes int
@@ -83,7 +84,7 @@ func (b *backlog) drop(upTo memory.Time) {
 // ready reports whether a run may be sent. It waits for the evidence before it, so
 // that no restore finds a row of an epoch or a layout that it knows nothing of.
 func (b *backlog) ready(i int, s *shard.State) bool {
-	return i < len(b.runs) && b.runs[i].note <= s.Journal().Shipped
+	return i < len(b.runs) && (b.runs[i].note <= s.Journal().Shipped || b.runs[i].to <= b.cleared)
 }
 
 // next returns the first runs that are ready, of one backup, and about so many bytes at most.
@@ -99,7 +100,7 @@ func (b *backlog) next(s *shard.State, room int) (span backup.Span, changes [][]
 // forChild returns that of a shard which has just been split off. Each half sends the earlier changes for its own range.
 func (b *backlog) forChild() backlog {
 	child := *b
-	child.runs = slices.Clone(b.runs)
+	child.runs, child.cleared = slices.Clone(b.runs), 0
 	for i := range child.runs {
 		child.runs[i].note = 1 // of its own journal, which stands in for all of the parent's
 	}

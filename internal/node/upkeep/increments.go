@@ -13,7 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node sends the backlogs of the shards that it leads to the target, one parcel at a time. Nothing waits for that.
+// A node sends the backlogs of the shards that it leads to the target, one parcel at a time. No put waits for that.
 // It logs nothing and wakes no shard, so its cost goes by the node, and not by the shard.
 
 const (
@@ -54,6 +54,8 @@ type owing struct {
 	led          memory.Time // the last change that it has had as the leader
 	lackingSince time.Duration
 	askAt        time.Duration
+	expedition   *expedition // or nil
+	expedited    memory.Time // the changes of the last one end here
 }
 
 // Adopted is given each state of the replica's shard.
@@ -88,6 +90,7 @@ func (r *Replica) lag() time.Duration { return r.shard.State().Recording().Lag }
 func (k *Keeper) tickIncrements(now time.Duration) {
 	s := &k.sender
 	s.owing = slices.DeleteFunc(s.owing, func(r *Replica) bool {
+		r.owing.settleExpedition()
 		if r.owing.listed = r.owing.owes() && k.replica(r.id) == r; !r.owing.lacks() {
 			r.owing.lackingSince = 0
 		}
@@ -178,17 +181,18 @@ func (k *Keeper) Leave(now time.Duration) (done bool) {
 
 // due returns the replicas for a parcel, by their oldest changes, or nil if it is too soon for one.
 func (s *sender) due(now time.Duration) (due []*Replica) {
-	bytes, usual, hurried := 0, false, s.leaving
+	bytes, usual, hurried, awaited := 0, false, s.leaving, false
 	for _, r := range s.owing {
 		if r.sends(now) {
 			bytes += r.owing.bytes
 			usual = usual || s.sentAt == 0 || now-s.sentAt >= r.lag()-parcelTravel
 			hurried = hurried || r.hurries(now)
+			awaited = awaited || r.owing.expedition != nil
 		}
 	}
 	rested := s.failure == nil || now-s.sentAt >= parcelRetry
 	early := (hurried || bytes >= parcelBytes) && rested
-	if bytes == 0 || !usual && !early {
+	if bytes == 0 || !usual && !early && !awaited {
 		return nil
 	}
 	due = slices.DeleteFunc(slices.Clone(s.owing), func(r *Replica) bool { return !r.sends(now) })
@@ -242,6 +246,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		if err != nil && s.failure == nil {
 			k.cfg.Logger.Warn("writes cannot reach the backup target, so a restore would lack them", "error", err)
 		}
+		defer k.followParcel(members, now)
 		if s.sending, s.failure = 0, err; err != nil {
 			return
 		}
@@ -258,7 +263,6 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		k.awaitWitness(sent, present, members, now)
 		if more {
 			s.sentAt = 0
-			k.sendParcel(now)
 		}
 	})
 }

@@ -110,7 +110,6 @@ def test_a_rolling_restart_beside_a_hung_target_holds_up_no_get(tmp_path: Path) 
     promise(time.monotonic() - began < 1, "a get has waited for the target")
 
 
-@open_bug
 def test_a_restore_keeps_a_batch_that_moves_a_memory_whole(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("ana", "old")

@@ -18,7 +18,7 @@ var incrementBugs = []bug{
 	{
 		name: "increment-overtakes-evidence", promise: check.Gone,
 		mistake: "A node sends a write to the target ahead of the evidence of the erase before it.",
-		edits:   []edit{{"node/upkeep/backlog.go", ` && b.runs[i].note <= s.Journal().Shipped`, ``}},
+		edits:   []edit{{"node/upkeep/backlog.go", `b.runs[i].note <= s.Journal().Shipped`, `true`}},
 		test:    test{"node", "TestAWriteIsNotSentAheadOfTheEvidenceBeforeIt"},
 	},
 	{

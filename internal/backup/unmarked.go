@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An erase may be the second half of a move, so a restore must not have it without its owner's earlier writes.
+// Nor may it have a write without an earlier erase. So a shipment goes in three steps:
+//
+//  1. its notes, which let the changes up to them follow;
+//  2. the increments of the owners that it erases from;
+//  3. its mark, without which nothing is confirmed.
+//
+// A restore takes notes that have no mark only as far as it has the writes before them.
+
+// An Erased is an owner that a shipment erases from.
+type Erased struct {
+	place memory.Hash
+	since memory.Time // it has erased all that was written earlier
+}
+
+// Erased returns one for each of the shipment's erases.
+func (s *Shipment) Erased(hasher memory.Hasher) (all []Erased, _ error) {
+	for _, raw := range s.Notes {
+		var note Note
+		if err := json.Unmarshal(raw, &note); err != nil {
+			return nil, err
+		}
+		switch {
+		case note.Epoch == 0:
+		case note.Scope == erase.Scope(hasher, note.Place, memory.Namespace{}, ""):
+			all = append(all, Erased{note.Place, note.Time})
+		default:
+			all = append(all, Erased{place: note.Place})
+		}
+	}
+	return all, nil
+}
+
+// MaySpare reports whether a Recorder's changes, which end at a time, may have one of that owner which outlasts the erase.
+func (e Erased) MaySpare(changes []byte, end memory.Time) bool {
+	return end >= e.since && bytes.Contains(changes, e.place[:])
+}
+
+// arrivals say how far the target has the writes of each range.
+type arrivals struct {
+	reaches    []wire.Reach
+	watermarks func() ([]Watermark, error)
+}
+
+func newArrivals(b Bucket, stream uint64) *arrivals {
+	return &arrivals{watermarks: sync.OnceValues(func() ([]Watermark, error) { return readWatermarks(b, stream) })}
+}
+
+// add takes where the increments of some ranges end.
+func (a *arrivals) add(reaches ...wire.Reach) { a.reaches = append(a.reaches, reaches...) }
+
+// lag reports whether a note may have overtaken a write of its owner. A range without a watermark sends no writes ahead.
+func (a *arrivals) lag(note *Note) (bool, error) {
+	reached := func(r wire.Reach) bool { return r.Range.Contains(note.Place) && r.Until >= note.Time }
+	if !note.IsAboutAnOwner() || slices.ContainsFunc(a.reaches, reached) {
+		return false, nil
+	}
+	marks, err := a.watermarks()
+	covers := func(m Watermark) bool { return m.Range.Contains(note.Place) }
+	proves := func(m Watermark) bool { return covers(m) && m.Until >= note.Time }
+	return slices.ContainsFunc(marks, covers) && !slices.ContainsFunc(marks, proves), err
+}
+
+type numberedNote struct {
+	Note
+	number uint64
+}
+
+// count returns how many of a journal's unmarked notes a restore takes: all up to the last that has overtaken no write.
+func (a *arrivals) count(unmarked []numberedNote) (int, error) {
+	for i := range slices.Backward(unmarked) {
+		if lags, err := a.lag(&unmarked[i].Note); !lags || err != nil {
+			return i + 1, err
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,136 @@
+package node_test
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A filmedTarget keeps a copy of itself after each write, as a loss of the cluster at that moment would leave it.
+type filmedTarget struct {
+	*parcelTarget
+	frames []membucket.Bucket
+}
+
+func (f *filmedTarget) film() { f.frames = append(f.frames, maps.Clone(f.Bucket)) }
+
+func (f *filmedTarget) Put(name string, data []byte) error {
+	defer f.film()
+	return f.parcelTarget.Put(name, data)
+}
+
+func (f *filmedTarget) Swap(name string, old, data []byte) error {
+	defer f.film()
+	return f.parcelTarget.Swap(name, old, data)
+}
+
+// newClusterWithOldMemory has one memory at the target, and sends no other for a minute.
+func newClusterWithOldMemory(t *testing.T, nodes int) (*cluster, *parcelTarget) {
+	c, target := newClusterWithIncrements(t, nodes)
+	c.setLag(60)
+	c.do(put("old", time.Hour))
+	c.wait(3 * time.Second)
+	c.restores(target, 1)
+	return c, target
+}
+
+func (c *cluster) doBatch(ops ...wire.Op) {
+	c.Helper()
+	var resp wire.Response
+	if err := codec.Decode(c.leader().exchange(c.request(ops...)), &resp); err != nil || resp.Err != nil {
+		c.Fatal(err, resp.Err)
+	}
+}
+
+func (c *cluster) tallyOf(target *parcelTarget) wire.Tally {
+	c.Helper()
+	plan, _, err := backup.NewPlan(target.Bucket, 0)
+	if err != nil {
+		c.Fatal(err)
+	}
+	tally, err := backup.Verify(target.Bucket, plan, c.present(), func(wire.Tally) {})
+	if err != nil {
+		c.Fatal(err)
+	}
+	return tally
+}
+
+func TestARestoreHasAMovedMemoryWheneverTheClusterIsLost(t *testing.T) {
+	moves := map[string]func(*cluster){
+		"put, erase":   func(c *cluster) { c.doBatch(put("new", time.Hour), eraseKey("old")) },
+		"erase, put":   func(c *cluster) { c.doBatch(eraseKey("old"), put("new", time.Hour)) },
+		"in two calls": func(c *cluster) { c.do(put("new", time.Hour)); c.do(eraseKey("old")) },
+	}
+	for name, move := range moves {
+		t.Run(name, func(t *testing.T) {
+			c, target := newClusterWithOldMemory(t, 3)
+			filmed := &filmedTarget{parcelTarget: target}
+			c.bucket = filmed
+			move(c)
+			for i, frame := range filmed.frames {
+				if has, _ := c.restoreOf(frame); has == 0 {
+					t.Errorf("after write %d of %d, a restore has no memory", i+1, len(filmed.frames))
+				}
+			}
+			if tally := c.tallyOf(target); tally.Restored != 1 || tally.Erased != 1 {
+				t.Errorf("once the erase is confirmed, a restore has %+v", tally)
+			}
+		})
+	}
+}
+
+func TestOnlyAnEraseThatSparesUnsentWritesCostsAParcel(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	writes, owner := target.writes, c.owner
+	c.owner = "another"
+	c.do(put("unsent", time.Hour))
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	c.owner = owner
+	c.do(eraseKey("old"))
+	if target.writes != writes {
+		t.Errorf("the erases took %d writes of increments", target.writes-writes)
+	}
+}
+
+func TestErasesGoOnWhileIncrementsFail(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	target.refuses = true
+	began := c.now
+	for range 3 {
+		c.doBatch(put("new", time.Hour), eraseKey("old"))
+	}
+	if tally := c.tallyOf(target); c.now-began > time.Second || tally.Erased != 1 {
+		t.Errorf("after %v a restore has %+v", c.now-began, tally)
+	}
+}
+
+func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	before := maps.Clone(target.Bucket)
+	c.do(eraseKey("old"))
+	c.wait(5 * time.Second)
+	isMark := func(name string) bool { return strings.Contains(name, "/end/") }
+	damaged := without(target.Bucket, isMark)
+	maps.Copy(damaged, without(before, func(name string) bool { return !isMark(name) }))
+	if has, _ := c.restoreOf(damaged); has != 0 {
+		t.Errorf("a restore has %d memories", has)
+	}
+}
+
+func TestARepairKeepsAMovedMemory(t *testing.T) {
+	if openbug.Reproduces(t, `a get of "new" finds 0 records`) {
+		return
+	}
+	w := newWreck(t, saving("old"))
+	w.loseAfter(func() { w.do(put("new", time.Hour)); w.do(eraseKey("old")) })
+	w.repair()
+	w.expect("old", 0)
+	w.expect("new", 1)
+}
