@@ -70,7 +70,7 @@ func (c *CatchUp) Begin(b kv.Batch) error {
 		}
 		items = append(items, item{kind: importsItem, place: place, imports: erase.Imports{First: c.words.notes[scope][0].heard}}, c.words.after(place, scope, words))
 	}
-	items = (&owner{history: c.history}).appendShortened(items, false)
+	items = (&owner{history: c.history, allNotes: c.history.notes}).appendShortened(items, false)
 
 	var encoded []byte
 	hasSummary := b.Get(layout.Imports(place)) != nil

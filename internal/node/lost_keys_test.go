@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -100,9 +99,6 @@ func TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing(t *testing.T) 
 
 // The notes of shortened deadlines leave nothing in the state by which a leader could tell.
 func TestTheRetryOfALostPutRevivesNoExpiredMemory(t *testing.T) {
-	if openbug.Reproduces(t, `a get of "k" finds 1 records`) {
-		return
-	}
 	w := newWreck(t, saving())
 	save := w.retriable(put("k", time.Hour))
 	w.loseAfter(func() {
@@ -116,4 +112,25 @@ func TestTheRetryOfALostPutRevivesNoExpiredMemory(t *testing.T) {
 	w.repair()
 	_ = save() // it may pass or be refused
 	w.expect("k", 0)
+}
+
+func TestTheRetryOfALostPutRevivesNoEndedThread(t *testing.T) {
+	turn := func(key string, ttl time.Duration) wire.Op {
+		op := in("thread", put(key, ttl))
+		op.ExpiresWith = new(op.Namespace)
+		return op
+	}
+	w := newWreck(t, saving())
+	save := w.retriable(turn("first", time.Hour))
+	w.loseAfter(func() {
+		w.mustPass(save())
+		w.do(turn("last", time.Second))
+		w.wait(2 * time.Second)
+	})
+	w.repair()
+	w.wait(wire.DefaultNotAfter)
+	if code := save(); code != memory.OutcomeUnknown {
+		t.Errorf("the retry gets %q", code)
+	}
+	w.mustPass(w.retriable(put("other", time.Hour))())
 }

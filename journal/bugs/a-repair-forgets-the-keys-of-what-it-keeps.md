@@ -13,7 +13,8 @@ an erase under a key that has the scope of a missed one, if the owner has a late
 **Cost.** A new erase or reopening of that shape is refused too, unless it comes without a key. A retry that can take nothing still applies, with a new epoch and receipt.
 At first the check [missed closings and namespaces](a-kept-closing-applies-twice.md).
 
-**Still open.** The retry of a lost put brings back a memory that a missed, shortened deadline had ended. Such notes leave no memo, and only a new effect of the repair's entry could add one.
-The survivor could keep them in memory, but would lose them with its lead. `TestTheRetryOfALostPutRevivesNoExpiredMemory` is expected to fail.
+**Puts.** The retry of a lost put also brought back a memory that a missed, shortened deadline had ended. That was first thought to need a new store version, since such notes leave no memo.
+But a repair stores evidence of them for imports, so the leader refuses a put under a key whose name or thread has evidence from the lost time. That costs a read for each such put in those 10 minutes, and new ones to those names are refused too.
+The first try still failed, which showed that [the evidence was no longer stored](a-repair-forgets-shortened-deadlines.md).
 
-**Tests.** `TestTheRetryOfAnEraseThatARepairHasKeptTakesNoLaterPut`, `TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing`.
+**Tests.** `TestTheRetryOfAnEraseThatARepairHasKeptTakesNoLaterPut`, `TestTheRetryOfAReopeningThatARepairHasKeptEndsNoLaterClosing`, `TestTheRetryOfALostPutRevivesNoExpiredMemory`, `TestTheRetryOfALostPutRevivesNoEndedThread`.

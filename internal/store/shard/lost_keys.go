@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -8,19 +10,22 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A repair keeps the erases and reopenings that its survivor has missed, but their notes have no idempotency keys.
-// So a retry looks new. While one may still come, the leader refuses a request that could undo later work if it is one.
+// A repair keeps the erases, reopenings and shortened deadlines that its survivor has missed, but their notes have no idempotency keys.
+// So a retry looks new. While one may still come, the leader refuses a request that could undo them, or later work, if it is one.
 
-const mayRepeatKeptWords = "the shard has been repaired, and this may be a late retry of an erase or a reopening " +
-	"that it has kept without its idempotency key; if it is meant, send it without an Idempotency-Key header, " +
+const mayRepeatKeptWords = "the shard has been repaired, and this may be a late retry of a write " +
+	"whose idempotency key it has lost; if it is meant, send it without an Idempotency-Key header, " +
 	"as `lethe erase --owners -` does, or wait 10 minutes"
 
 // mayRepeatKeptWrite is for a request that no memo knows.
 func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, error) {
 	repair, repairedAt := &st.rules.Repair, memory.Time(st.rules.RevisionBase)
 	from := st.time.Add(-wire.MaxNotAfter - notAfterSlack)
-	if repair.Missed == 0 || from > repairedAt || req.Fingerprint == 0 || !req.Erases() && !req.Reopens() {
+	if repair.Missed == 0 || from > repairedAt || req.Fingerprint == 0 {
 		return false, nil
+	}
+	if undoes, err := st.undoesKeptDeadline(place, req); undoes || err != nil || !req.Erases() && !req.Reopens() {
+		return undoes, err
 	}
 	v := barrier.Read(st.batch, st.rules.Barrier(), st.time, 0)
 	o := v.Owner(place)
@@ -43,6 +48,44 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 		}
 	}
 	return false, v.Err()
+}
+
+// undoesKeptDeadline reports whether a request puts a name, or into a thread, whose deadline a missed write has brought forward.
+// The repair has left evidence of those for imports.
+func (st *step) undoesKeptDeadline(place memory.Hash, req *wire.Request) (bool, error) {
+	for i := range req.Ops {
+		for _, scope := range st.deadlineScopes(place, req, &req.Ops[i]) {
+			stored := st.batch.Get(layout.Imported(place, scope))
+			if stored == nil {
+				continue
+			}
+			var kept erase.Imported
+			if err := codec.Decode(stored, &kept); err != nil {
+				return false, err
+			}
+			if st.rules.Repair.LostAfter <= kept.UpdatedAt && kept.UpdatedAt < memory.Time(st.rules.RevisionBase) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+func (st *step) deadlineScopes(place memory.Hash, req *wire.Request, op *wire.Op) (scopes []memory.Hash) {
+	if op.Kind != wire.Put || op.Line != nil {
+		return nil
+	}
+	if name, status := st.names().Resolve(req.NameOf(op)); status != rekey.Gone {
+		for _, alias := range st.names().Aliases(name) {
+			scopes = append(scopes, erase.Scope(st.rules.Hasher, place, alias.Namespace, alias.Key))
+		}
+	}
+	if op.ExpiresWith != nil {
+		r := st.rules.Barrier()
+		origin := r.Threads().Origin(req.NameOf(op), *op.ExpiresWith)
+		scopes = append(scopes, erase.WordsScope(r.LifetimeScope(place, origin)))
+	}
+	return scopes
 }
 
 // hasScopeOf reports whether one of some erases after an epoch has left the note that this one would.
