@@ -31,6 +31,38 @@ func UndoLeap(b Bucket, plan *wire.RestorePlan, present memory.Time) error {
 	return err
 }
 
+// A leap is dated from up to 15 s before it, and lasts a minute at least.
+const soundAfterLeapBegins = 30 * time.Second
+
+// beforeLeap returns a backup, and the time until which a restore may take its increments though the clocks have leapt since.
+// That is zero if there is no leap, or no increment to take. A backup of zero is the newest.
+func beforeLeap(b Bucket, backup memory.Time, last pulse, present memory.Time) (_, until memory.Time, _ error) {
+	chosen := backup
+	if backup == 0 {
+		kept, err := List(b)
+		if err == nil {
+			chosen, err = newest(b, kept)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+	}
+	first := slices.IndexFunc(last.Leaps, func(l wire.Leap) bool { return l.To > chosen })
+	m, err := getOne[manifest](b, backupPrefix(chosen)+manifestName)
+	switch {
+	case first < 0 || unusable(err): // the plan names the damage
+		return backup, 0, nil
+	case err != nil:
+		return 0, 0, err
+	}
+	until = min(last.Leaps[first].From.Add(soundAfterLeapBegins), present)
+	increments, err := b.List(incrementsPrefix(chosen, m.Stream))
+	if len(increments) == 0 || until < m.end() {
+		return chosen, 0, err
+	}
+	return chosen, until, nil
+}
+
 // leaptBy returns how far ahead the clocks can have been when they showed a time.
 // It goes by a leap's middle, since a shard's entries lie nearer to that than the control group's.
 func leaptBy(leaps []wire.Leap, shown memory.Time) (sum time.Duration) {

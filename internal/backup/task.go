@@ -201,9 +201,15 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if err != nil && !unusable(err) {
 		return nil, nil, err
 	}
-	plan, kept, err := newPlan(b, e.Backup, e.Until, claim, last)
+	backup, until := e.Backup, e.Until
+	if e.UndoLeap {
+		if backup, until, err = beforeLeap(b, backup, last, present); err != nil {
+			return nil, nil, err
+		}
+	}
+	plan, kept, err := newPlan(b, backup, until, claim, last)
 	if errors.Is(err, ErrChanged) {
-		plan, kept, err = newPlan(b, e.Backup, e.Until, claim, last)
+		plan, kept, err = newPlan(b, backup, until, claim, last)
 	}
 	if err == nil && e.UndoLeap {
 		err = UndoLeap(b, plan, present)

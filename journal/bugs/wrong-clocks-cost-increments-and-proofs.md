@@ -6,6 +6,9 @@
 
 **Cause.** `checkBackupCall` refuses `--until` beside that flag. `bringUnder` lowers the time of the erase's evidence, and `checkReceipt` demands the receipt's own.
 
-**Open.** No fix has been tried. That check also runs as the call is applied, so to take increments up to the first leap needs a new store version. A proof would have to match such a receipt by its epoch, without proving one that a lost cluster never confirmed.
+**Fix of the increments.** That check also runs as the call is applied, so this was first thought to need a new store version. But the call need name no time: the pulse has the leaps, and the plan is made outside the log.
+With that flag, a plan now takes the increments up to the first leap after its backup. Nothing tells a true stop from a wrong one, so the writes between two leaps stay out, and the restore reports its time.
 
-**Tests.** `test_a_restore_after_wrong_clocks_has_the_increments_from_before` and `test_a_restore_after_wrong_clocks_proves_the_erases_since` are expected to fail.
+**The proofs need store version 8.** The restored evidence has only the lowered time. To match a receipt by its epoch alone would sign whatever date its caller gives. The evidence row, and the restore's item for it, must keep the first time too.
+
+**Tests.** `test_a_restore_after_wrong_clocks_has_the_increments_from_before`. `test_a_restore_after_wrong_clocks_proves_the_erases_since` is expected to fail.
