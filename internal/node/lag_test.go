@@ -43,6 +43,29 @@ func TestAPlannedStopSendsTheLastParcel(t *testing.T) {
 	c.restores(target, 2)
 }
 
+func TestAPlannedStopOfAllNodesNeedsNoPatch(t *testing.T) {
+	for _, witnessed := range []bool{true, false} {
+		c, target := newClusterJustAfterAParcel(t, 3)
+		if witnessed {
+			c.setLag(1)
+			c.wait(time.Second) // the note of this parcel is saved, and that of the next is not due
+			c.do(put("waiting", time.Hour))
+			c.wait(time.Second)
+		}
+		leader := c.leader()
+		for _, m := range c.members {
+			if m != leader {
+				m.leaves()
+			}
+		}
+		leader.leaves()
+		c.upgrade()
+		c.wait(30 * time.Second)
+		c.restores(target, 2)
+		c.neededNoPatch(target, 1)
+	}
+}
+
 func TestALeaderThatStopsSendsItsLastParcelItself(t *testing.T) {
 	c, target, mounts := newClusterWithMounts(t, 3)
 	c.setLag(10)

@@ -19,10 +19,12 @@ type bookmark struct {
 	moveAt time.Duration
 }
 
-// savedBookmark is what a node keeps over a restart. The first release of store version 7 passes over the parcel.
+// savedBookmark is what a node keeps over a restart. The first release of store version 7 reads only the Bookmark.
 type savedBookmark struct {
 	backup.Bookmark
 	Parcel wire.Dispatch `json:"parcel,omitzero"` // the last that has arrived
+	// Unwitnessed are saved in a planned stop. If all nodes stop, the witnesses are gone, and each shard would need a patch.
+	Unwitnessed []dispatch `json:"unwitnessed,omitempty"`
 }
 
 // recallBookmark comes before the first parcel and the first look.
@@ -33,10 +35,15 @@ func (k *Keeper) recallBookmark() {
 	var saved savedBookmark
 	k.node.Stop(k.node.Load(layout.NodeBookmark.Key(), &saved))
 	k.bookmark.left, k.sender.arrived, k.sender.recalled = &saved.Bookmark, saved.Parcel, true
+	k.witnesses.waiting = append(saved.Unwitnessed, k.witnesses.waiting...)
 }
 
 func (k *Keeper) saveBookmark() {
-	k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), savedBookmark{*k.bookmark.left, k.sender.arrived}))
+	saved := savedBookmark{Bookmark: *k.bookmark.left, Parcel: k.sender.arrived}
+	if k.sender.leaving && k.witnesses.dissenter == 0 {
+		saved.Unwitnessed = k.witnesses.waiting
+	}
+	k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), saved))
 }
 
 // hasLostRecalled is hasLost for a parcel from before a restart. The store may have missed later ones, so it must look before it sends another.

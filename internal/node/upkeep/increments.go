@@ -171,10 +171,15 @@ func (r *Replica) hurries(now time.Duration) bool {
 	return oldest.to <= r.owing.led
 }
 
-// Leave sends what the node owes as a leader at once. It reports whether that has ended, or failed.
+// Leave sends what the node owes as a leader at once, and saves what it knows the target to have. It reports whether that has ended, or failed.
 func (k *Keeper) Leave(now time.Duration) (done bool) {
 	s := &k.sender
-	s.leaving = true
+	if !s.leaving && len(k.witnesses.waiting) > 0 {
+		k.recallBookmark()
+		defer k.saveBookmark()
+	}
+	s.leaving, k.deliveries.saveAt = true, now
+	k.tellDeliveries(now)
 	k.sendParcel(now)
 	return s.sending == 0 || s.failure != nil
 }
@@ -254,13 +259,13 @@ func (k *Keeper) sendParcel(now time.Duration) {
 			k.node.Lapsed()
 		}
 		s.arrived, s.arrivedAt, s.recalled = sent, present, false
-		k.saveBookmark()
 		k.bundler.count(t, bytes)
 		for i, r := range members {
 			r.owing.sent(parcel[i].Span)
 		}
 		k.bookmark.latest = backup.Bookmark{Stream: sent.Stream, Backup: sent.Backup, Sent: sent.Since}
 		k.awaitWitness(sent, present, members, now)
+		k.saveBookmark()
 		if more {
 			s.sentAt = 0
 		}

@@ -22,8 +22,8 @@ const (
 // A dispatch is a parcel or a patch that waits for a witness.
 type dispatch struct {
 	wire.Dispatch
-	sentAt     memory.Time
-	deliveries wire.Deliveries // that it proves
+	Proves wire.Deliveries `json:"proves"`
+	sentAt memory.Time     // zero for one from before this start
 }
 
 type witnesses struct {
@@ -76,7 +76,7 @@ func (k *Keeper) awaitWitness(sent wire.Dispatch, sentAt memory.Time, of []*Repl
 		if k.recording(r.id) == r { // or it has been deleted meanwhile
 			delivery := r.delivery()
 			delivery.UpTo = r.owing.delivered
-			d.deliveries = append(d.deliveries, delivery)
+			d.Proves = append(d.Proves, delivery)
 		}
 	}
 	w.waiting = slices.DeleteFunc(w.waiting, func(other dispatch) bool { return other.Stream != sent.Stream })
@@ -134,7 +134,7 @@ func (k *Keeper) countAnswer(from wire.NodeID, found bool) {
 
 // isWanted reports whether any of a dispatch's shards still sends to its stream.
 func (k *Keeper) isWanted(sent dispatch) bool {
-	return slices.ContainsFunc(sent.deliveries, func(d wire.Delivery) bool {
+	return slices.ContainsFunc(sent.Proves, func(d wire.Delivery) bool {
 		r := k.recording(d.Shard)
 		return r != nil && r.shard.State().Journal().Stream.ID == sent.Stream
 	})
@@ -153,6 +153,10 @@ func (k *Keeper) ask(witness wire.NodeID, again bool, now time.Duration) {
 func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Duration) {
 	w := &k.witnesses
 	if len(w.waiting) == 0 || w.waiting[0].Name != said.Name {
+		return
+	}
+	if !said.Found && w.waiting[0].sentAt == 0 { // the disk may be so old that it has been bundled
+		k.endDispatch(false, now)
 		return
 	}
 	if !said.Found {
@@ -187,7 +191,7 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 		k.cfg.Logger.Warn("a peer misses the writes that this node has sent to the backup target, so one of the two sees a clone", "peer", by)
 	}
 	w.dissenter, w.disputed = by, w.waiting[0].Backup
-	for _, d := range w.waiting[0].deliveries {
+	for _, d := range w.waiting[0].Proves {
 		if r := k.recording(d.Shard); r != nil {
 			w.trustAt = max(w.trustAt, now+2*r.lag()+2*followerPatience)
 		}
@@ -201,7 +205,7 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 
 func (k *Keeper) endDispatch(witnessed bool, now time.Duration) {
 	w := &k.witnesses
-	for _, d := range w.waiting[0].deliveries {
+	for _, d := range w.waiting[0].Proves {
 		if r := k.recording(d.Shard); r != nil && witnessed {
 			r.takeDelivery(d)
 			r.tellDelivery(false)
