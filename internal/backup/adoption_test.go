@@ -3,6 +3,7 @@ package backup_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -36,12 +37,44 @@ func TestEachJournalMustGoOnAtAnAdoptedCopyUnlessItBeginsThere(t *testing.T) {
 	_, err := backup.Run(b, &wire.Task{Kind: wire.AdoptTask, Stream: lostStream, Adoption: 1}, 1, 1)
 	must(t, err)
 	read(backup.ErrGap)
-	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{})
+	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{Era: &backup.Era{}}) // as each shard notes an adoption
 	read(backup.ErrGap)
 	ship(t, b, backup.Position{Shard: 2}, 1, backup.Note{})
 	read(nil)
 	ship(t, b, backup.Position{Shard: 1, Note: 2}, 1, backup.Note{Era: &backup.Era{Child: 3}})
 	read(nil)
+}
+
+// The first release of store version 7 leaves a child's flag only after the child's first shipment.
+func TestAChildThatWasSplitOffAfterAnAdoptionNeedsNoFlagAtFirst(t *testing.T) {
+	b := ownedTarget(t)
+	readWithoutFlag := func(want error) {
+		t.Helper()
+		must(t, b.Delete(fmt.Sprintf("evidence/%016x/2/end/adopted-1", lostStream)))
+		if err := backup.ReadFamily(b, lostStream, 1); !errors.Is(err, want) {
+			t.Fatalf("the evidence gives %v, want %v", err, want)
+		}
+	}
+	_, err := backup.Run(b, &wire.Task{Kind: wire.AdoptTask, Stream: lostStream, Adoption: 1}, 1, 1)
+	must(t, err)
+	ship(t, b, backup.Position{Shard: 1}, 1, backup.Note{Era: &backup.Era{}})
+	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{Era: &backup.Era{Child: 2}})
+	readWithoutFlag(nil)
+	ship(t, b, backup.Position{Shard: 2}, 1, backup.Note{})
+	readWithoutFlag(nil)
+	ship(t, b, backup.Position{Shard: 2, Note: 1}, 1, backup.Note{})
+	readWithoutFlag(backup.ErrGap)
+}
+
+func TestTheTargetDatesADelayedShipmentByItsArrival(t *testing.T) {
+	b := ownedTarget(t)
+	s := backup.Shipment{Notes: []json.RawMessage{wire.JSON(backup.Note{Time: 10})}, Present: func() memory.Time { return 50 }}
+	s.Journal = backup.Journal{Stream: wire.Stream{ID: lostStream}, Last: backup.Position{Shard: 1, Note: 1}}
+	must(t, s.Ship(b))
+	s.Shipped = 1
+	if got, err := s.LastShipped(b); got != 50 || err != nil {
+		t.Errorf("it is of %d (%v)", got, err)
+	}
 }
 
 func TestTheTargetDatesTheLastShipment(t *testing.T) {

@@ -128,7 +128,8 @@ type Shipment struct {
 	// Hurried sends the notes beside the checks of the target, and not after them. They may then reach
 	// a wrong one, where they confirm nothing.
 	Hurried bool
-	found   tail // before it was shipped
+	Present func() memory.Time // dates its mark, unless it is nil
+	found   tail               // before it was shipped
 }
 
 // maxShipment bounds the notes that are read or deleted one by one, on the node's loop.
@@ -235,7 +236,11 @@ func (s *Shipment) children() (children []wire.GroupID, _ error) {
 
 // Finish follows Send. The mark cannot go with the notes: if the cluster were lost with only the mark written, a restore would find a gap.
 func (s *Shipment) Finish(b Bucket) error {
-	err := s.mark(b, s.Last)
+	end := datedMark{Position: s.Last}
+	if s.Present != nil {
+		end.Shipped = s.Present()
+	}
+	err := putOnReserve(b, s.markName(s.Last), end)
 	if err == nil && !s.found.adopted {
 		err = putJSON(b, s.flagName(adoptedFormat), true)
 	}
@@ -252,7 +257,17 @@ func (j *Journal) runName(first, last uint64) string {
 // mark says how far a journal goes. Without it, one whose last run was lost
 // would look complete.
 func (j *Journal) mark(b Bucket, end Position) error {
-	return putOnReserve(b, journalPrefix(j.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
+	return putOnReserve(b, j.markName(end), end)
+}
+
+func (j *Journal) markName(end Position) string {
+	return journalPrefix(j.Stream.ID, end.Shard) + fmt.Sprintf(markFormat, end.Note)
+}
+
+// A datedMark is that of a shipment. The first release of store version 7 leaves the time out, and reads only names.
+type datedMark struct {
+	Position
+	Shipped memory.Time `json:"shipped,omitzero"`
 }
 
 // Tidy deletes the marks that the shipment's own has replaced. Marks are never

@@ -79,12 +79,14 @@ func (w *Watch) check(b Bucket) (tail, error) {
 	return end, w.flagBehind(b, end)
 }
 
-// LastShipped returns the time of the last note that was shipped, or zero if the target has none to show, as when no backup needs it any more.
+// LastShipped returns when the last shipment reached the target. If its mark does not say, it goes by
+// its last note, which an outage may have delayed, or returns zero if no backup needs that any more.
 func (w *Watch) LastShipped(b Bucket) (memory.Time, error) {
-	notes, err := getOne[[]Note](b, w.runName(w.Shipped, w.Shipped)) // most runs have one note, and a listing may be long
-	if unusable(err) {
-		notes, err = w.lastRun(b)
+	end, err := getOne[datedMark](b, w.markName(Position{w.Last.Shard, w.Shipped}))
+	if end.Shipped != 0 || err != nil && !unusable(err) {
+		return end.Shipped, err
 	}
+	notes, err := w.lastRun(b)
 	switch {
 	case unusable(err):
 		return 0, nil

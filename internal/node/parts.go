@@ -21,6 +21,9 @@ func (s *shardGroup) State() *shard.State { return s.state }
 // Shown returns the state that reads see, on any goroutine.
 func (s *shardGroup) Shown() *shard.State { return s.reads.State() }
 
+// Present implements evidence.Shard.
+func (g *group) Present() memory.Time { return g.node.clock.Present(g.node.host.Elapsed()) }
+
 // TookOver is when this node last began to lead.
 func (g *group) TookOver() time.Duration { return g.tookOver }
 
@@ -72,9 +75,9 @@ func (s *shardGroup) Outsiders() (ids []wire.NodeID) {
 }
 
 // CannotLook implements evidence.Shard.
-func (s *shardGroup) CannotLook(id wire.NodeID) bool {
-	binary := s.node.peer(id).binary
-	return s.node.cfg.StoreVersion < memory.WholeVersion || binary != 0 && binary < memory.WholeVersion
+func (g *group) CannotLook(id wire.NodeID) bool {
+	binary := g.node.peer(id).binary
+	return g.node.cfg.StoreVersion < memory.WholeVersion || binary != 0 && binary < memory.WholeVersion
 }
 
 // Tell implements evidence.Shard.

@@ -41,6 +41,7 @@ func newLeader(t *testing.T) *leader {
 }
 
 func (l *leader) Shown() *shard.State                      { return l.State() }
+func (*leader) Present() memory.Time                       { return shardtest.Dawn }
 func (*leader) Outvoted()                                  {}
 func (*leader) AwaitedWrites(*backup.Shipment) memory.Time { return 0 }
 func (*leader) Expedite(_ memory.Time, then func())        { then() }

@@ -58,6 +58,8 @@ type Shard interface {
 
 	// The rest may be called from any goroutine.
 
+	// Present is the agreed time, or zero.
+	Present() memory.Time
 	// Shown is the state that reads see.
 	Shown() *shard.State
 	// Read runs f on a snapshot of the node's keys.
@@ -177,7 +179,7 @@ func (s *Shipper) Ship(now time.Duration) {
 	if !s.read(func(r kv.Reader) error { shipment = j.Unshipped(r); return nil }) {
 		return
 	}
-	s.busy, shipment.Watch = true, *s.shard.State().Watch(shipment.Journal)
+	s.busy, shipment.Watch, shipment.Present = true, *s.shard.State().Watch(shipment.Journal), s.shard.Present
 	shipment.Hurried = s.failure == nil && j.Shipped > 0 && s.shard.State().StoreFence() >= memory.HurriedEvidence
 	s.send(&canvass{Shipment: shipment, doubt: errUnanswered})
 }

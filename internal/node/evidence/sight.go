@@ -26,7 +26,7 @@ const (
 // A Lookout is shared by a node's Shippers.
 type Lookout struct {
 	latest   *Shipper
-	latestAt memory.Time // when that shipped, by its log
+	latestAt memory.Time // when that shipped
 	turn     int         // of the outsider to tell next
 	tellAt   time.Duration
 	checking bool // for a shard of which the node has no replica
@@ -119,7 +119,7 @@ func (s *Shipper) Asked(from wire.NodeID, ask *wire.Sighting) {
 // saw is for a shipment that has just been made.
 func (s *Shipper) saw(note uint64) {
 	s.sight.seen, s.sight.undated = max(s.sight.seen, note), false
-	s.lookout.latest, s.lookout.latestAt = s, s.shard.State().Time()
+	s.lookout.latest, s.lookout.latestAt = s, s.shard.Present()
 }
 
 // dated is for one that may be old.
