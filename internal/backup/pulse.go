@@ -50,16 +50,35 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := recordCertificateFloor(b, e.Stream, e.CertificateFloor); err != nil {
 		return err
 	}
-	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor})
+	next := pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor}
+	err := onReserve(b, func() error { return update(b, pulseName, next.replace) })
+	if errors.Is(err, ErrDamaged) {
+		return putOnReserve(b, pulseName, next)
+	}
+	return err
 }
 
-var errNoPulse = errors.New("its peers miss what it has sent to the target, and their pulse does not arrive there, so it sees a clone; lead it to the same target")
+// errOvertaken is an ErrChanged, which is no sign of a full target.
+var errOvertaken = fmt.Errorf("the target has a later pulse: %w", ErrChanged)
+
+// replace leaves a later pulse of the same cluster, since a former leader's may come at any time.
+// Its time alone does not show that, since clocks may have been ahead.
+func (p *pulse) replace(last *pulse) error {
+	if last.Stream == p.Stream && last.Tick >= p.Tick && last.Time > p.Time {
+		return errOvertaken
+	}
+	*last = *p
+	return nil
+}
+
+// ErrNoPulse means that the target has had no pulse since some time.
+var ErrNoPulse = errors.New("its peers miss what it has sent to the target, and their pulse does not arrive there, so it sees a clone; lead it to the same target")
 
 // CheckPulse returns nil if the target has had a pulse after a time.
 func CheckPulse(b Bucket, after memory.Time) error {
 	last, err := getOne[pulse](b, pulseName)
 	if err == nil && last.Time <= after {
-		return errNoPulse
+		return ErrNoPulse
 	}
 	return err
 }

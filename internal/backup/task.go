@@ -70,7 +70,9 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 	case wire.PruneTask:
 		return result, pruneButLast(b, e, nonce)
 	default:
-		if err := putPulse(b, e, present); err != nil {
+		if err := putPulse(b, e, present); errors.Is(err, errOvertaken) {
+			return result, nil
+		} else if err != nil {
 			return result, err
 		}
 		result.Arrived = e.Awaited && checkOwner(b, e.Stream) == nil

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -67,15 +66,29 @@ func TestAScheduleThatTheTargetLacksSaysSo(t *testing.T) {
 }
 
 func TestALeaderAtACloneConfirmsNoTemplates(t *testing.T) {
-	if openbug.Reproduces(t, "lacks the confirmed templates") {
-		return
-	}
 	c, target, mounts := newClusterWithMounts(t, 3)
 	leader := c.controlLeader()
 	mounts[leader.id] = target.cloned()
 	reply := ask[wire.Reply](leader, wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.AllowTemplates, Templates: someTemplates})
 	if reply.Err == nil && len(c.planOfRehearsal().Templates) == 0 {
 		t.Error("a restore lacks the confirmed templates")
+	}
+	c.until("it has given way", func() bool { return c.controlLeader() != leader })
+	if reply := c.call(wire.Call{Verb: wire.AllowTemplates, Templates: someTemplates}); reply.Err != nil || len(c.planOfRehearsal().Templates) == 0 {
+		t.Errorf("the next leader has not saved them: %v", reply.Err)
+	}
+}
+
+func TestALateWriteUndoesNoSettings(t *testing.T) {
+	c, target, _ := newClusterWithMounts(t, 3)
+	stream, formerAt := c.planOfRehearsal().After, c.present()
+	tick, err := backup.PulsedTick(target, stream)
+	c.call(wire.Call{Verb: wire.AllowTemplates, Templates: someTemplates})
+	if err == nil {
+		_, err = backup.Run(target, &wire.Task{Kind: wire.PulseTask, Stream: stream, Tick: tick}, formerAt-1, 1)
+	}
+	if err != nil || len(c.planOfRehearsal().Templates) == 0 {
+		t.Errorf("a restore lacks the confirmed templates: %v", err)
 	}
 }
 

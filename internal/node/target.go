@@ -88,7 +88,7 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 			decoded(letter, func(said *wire.Sighting) { s.evidence.Told(from, said, now) })
 		}
 	case wire.ProbeAskTopic, wire.ProbedTopic:
-		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
+		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(from, letter.Topic, said, now) })
 	case wire.DeliveriesTopic:
 		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
 	case wire.DispatchTopic:

@@ -82,7 +82,7 @@ func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 func (n *Node) tellNeighbours(topic wire.Topic, order *wire.BackupOrder) {
 	for _, id := range n.peers.neighbours {
 		if n.peer(id).binary >= memory.WholeVersion {
-			n.send(id, topic, wire.ControlGroup, &wire.Sighting{Stream: order.Stream.ID, Adoptions: order.Adoptions})
+			n.send(id, topic, wire.ControlGroup, &wire.Sighting{Stream: order.Stream.ID, Adoptions: order.Adoptions, Note: plainProbe})
 		}
 	}
 }
@@ -116,12 +116,16 @@ func (n *Node) probeTarget(order *wire.BackupOrder) {
 }
 
 // takeProbeWord takes a peer's question, or its answer.
-func (n *Node) takeProbeWord(topic wire.Topic, said *wire.Sighting, now time.Duration) {
+func (n *Node) takeProbeWord(from wire.NodeID, topic wire.Topic, said *wire.Sighting, now time.Duration) {
 	switch view := n.view.Load(); {
 	case view == nil || said.Stream != view.Orders.Backup.Stream.ID || said.Adoptions != view.Orders.Backup.Adoptions:
 	case topic == wire.ProbedTopic:
-		n.reach.peerProbedAt = now
-		n.reach.PeerReaches(now)
+		if n.takePulseWord(from, said, now); said.Note <= plainProbe {
+			n.reach.peerProbedAt = now
+			n.reach.PeerReaches(now)
+		}
+	case said.Note > plainProbe:
+		n.lookForPulse(from, said, &view.Orders.Backup)
 	default:
 		n.reach.asked = true
 		n.probeTarget(&view.Orders.Backup)

@@ -46,6 +46,11 @@ type Group interface {
 	// AskPeersToProbe has the neighbours try the backup target, and PeerProbedAt is when one last said that it can use it.
 	AskPeersToProbe()
 	PeerProbedAt() time.Duration
+	AskAboutPulse(voter wire.NodeID, pulse memory.Time)
+	// CannotLook reports whether a node is known to run a binary that answers no such question.
+	CannotLook(wire.NodeID) bool
+	// Outvoted says that most voters miss what this node has sent to the target.
+	Outvoted()
 }
 
 // Config is what a Controller needs of its node.
@@ -90,6 +95,7 @@ type Controller struct {
 	tasks, pulses runner
 	retakes       retakes
 	savedKeys     savedKeys
+	canvasses     []*pulseCanvass
 	savedSettings []byte // that the target is known to have
 
 	questions []question

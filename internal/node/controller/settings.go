@@ -77,8 +77,8 @@ func (c *Controller) onceSaved(verb wire.Verb, reply func(wire.Reply)) func(wire
 			reply(r)
 			return
 		}
-		c.awaitPulse(c.Loop.Now(), func(arrived bool, _ time.Duration) {
-			if !arrived {
+		c.saveSettings(c.Loop.Now(), func(saved bool, _ time.Duration) {
+			if !saved {
 				r = unsaved(verb, r)
 			} else if bytes.Equal(wanted, c.settings()) {
 				c.savedSettings = wanted
@@ -86,6 +86,16 @@ func (c *Controller) onceSaved(verb wire.Verb, reply func(wire.Reply)) func(wire
 			reply(r)
 		})
 	}
+}
+
+func (c *Controller) saveSettings(began time.Duration, done func(saved bool, now time.Duration)) {
+	c.awaitPulse(began, func(arrived bool, now time.Duration) {
+		if arrived {
+			c.canvassPulse(c.pulses.began, began+pulsePatience, now, done)
+		} else {
+			done(false, now)
+		}
+	})
 }
 
 // unsaved is the reply to a change that no pulse has taken. A status says so in place of an error, since callers follow it.

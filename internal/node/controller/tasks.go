@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -15,6 +16,7 @@ type runner struct {
 	busy    bool
 	last    wire.TaskKind
 	nextAt  time.Duration // for another of that kind
+	began   memory.Time   // the present of the last task
 	heard   wire.Hearing
 	keys    uint64         // the latest revision of the API keys that it has tried to save
 	unlucky int            // tries in a row that have ended in a failure which passes
@@ -63,7 +65,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	if hasNewKeys {
 		r.keys = task.APIKeys.Revision
 	}
-	r.busy, r.last, task.Heard = true, task.Kind, r.heard
+	r.busy, r.last, r.began, task.Heard = true, task.Kind, present, r.heard
 	if task.Kind == wire.PulseTask && task.Identity.Encrypted {
 		task.Key = c.keyHolders(now).preferred()
 	}

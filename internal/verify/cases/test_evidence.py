@@ -68,7 +68,6 @@ def test_a_target_that_is_put_back_is_noticed_after_a_restart(tmp_path: Path) ->
         c.cli("backup", "adopt")
 
 
-@open_bug
 def test_a_put_back_target_is_noticed_after_a_restart_though_evidence_was_delayed(tmp_path: Path) -> None:
     c, target = Cluster(shards=4), tmp_path / "target"
     c.put("ana", "secret")
@@ -200,7 +199,6 @@ def erase_with_clocks_ahead(c: Cluster) -> str:
     return receipt
 
 
-@open_bug
 def test_a_restore_after_wrong_clocks_has_the_increments_from_before(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.cli("backup", target)
