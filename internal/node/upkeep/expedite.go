@@ -55,13 +55,11 @@ func (r *Replica) AwaitedWrites(s *backup.Shipment) memory.Time {
 }
 
 // followParcel ends the waits that a parcel has settled, and sends the next one if others have begun meanwhile.
-func (k *Keeper) followParcel(members []*Replica, now time.Duration) {
-	for _, r := range members {
+func (k *Keeper) followParcel(now time.Duration) {
+	for _, r := range k.sender.owing {
 		if k.sender.failure != nil {
 			r.owing.endExpedition()
 		}
-	}
-	for _, r := range k.sender.owing {
 		r.owing.settleExpedition()
 	}
 	k.sendParcel(now)

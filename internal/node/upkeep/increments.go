@@ -251,7 +251,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		if err != nil && s.failure == nil {
 			k.cfg.Logger.Warn("writes cannot reach the backup target, so a restore would lack them", "error", err)
 		}
-		defer k.followParcel(members, now)
+		defer k.followParcel(now)
 		if s.sending, s.failure = 0, err; err != nil {
 			return
 		}
