@@ -109,6 +109,9 @@ func TestErasesGoOnWhileIncrementsFail(t *testing.T) {
 	if tally := c.tallyOf(target); c.now-began > time.Second || tally.Erased != 1 {
 		t.Errorf("after %v a restore has %+v", c.now-began, tally)
 	}
+	target.refuses = false
+	c.wait(2 * time.Second)
+	c.restores(target, 1)
 }
 
 func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {

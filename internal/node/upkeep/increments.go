@@ -165,6 +165,9 @@ func (r *Replica) sends(now time.Duration) bool {
 // due, and a former leader may soon stop or be deleted, while its successor may never have had them.
 func (r *Replica) hurries(now time.Duration) bool {
 	oldest := r.owing.runs[0]
+	if oldest.to <= r.owing.expedited { // an erase has gone ahead of it
+		return true
+	}
 	if r.group.Replica().Leading() {
 		return now-oldest.madeAt >= r.lag()-parcelTravel
 	}
