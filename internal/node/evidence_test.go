@@ -40,6 +40,13 @@ func (f *failingTarget) Put(name string, data []byte) error {
 	return f.Bucket.Put(name, data)
 }
 
+func (f *failingTarget) Swap(name string, old, data []byte) error {
+	if f.down && name == "pulse" {
+		return errors.New("the target is down")
+	}
+	return f.Bucket.Swap(name, old, data)
+}
+
 func (f *failingTarget) Delete(names ...string) error {
 	if tidying := f.tidying; tidying != nil {
 		f.tidying = nil

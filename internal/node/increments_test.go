@@ -37,7 +37,7 @@ func (p *parcelTarget) Swap(name string, old, data []byte) error {
 			return errors.New("the target is full")
 		}
 	}
-	return p.Bucket.Swap(name, old, data)
+	return p.failingTarget.Swap(name, old, data)
 }
 
 func (p *parcelTarget) count(kind string) (objects int) {
