@@ -232,7 +232,7 @@ func (c *Client) SetPolicy(ctx context.Context, p Policy) (*PolicyStatus, error)
 }
 
 // DeletePolicy removes a namespace's policy; a repeat reports on it. What the
-// policy has hidden stays hidden.
+// policy has hidden stays hidden. A namespace that has had none gets ErrNotFound.
 func (c *Client) DeletePolicy(ctx context.Context, namespace []string) (*PolicyStatus, error) {
 	return c.changePolicy(ctx, wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace(namespace...)}})
 }

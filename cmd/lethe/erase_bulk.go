@@ -96,7 +96,10 @@ func (b *bulkErase) erase(ctx context.Context, owners []string) error {
 		time.AfterFunc(2*grace, release) // its output may be blocked
 	})
 
-	for some := range slices.Chunk(b.withoutReceipt(owners), atOnce) {
+	owners = b.withoutReceipt(owners)
+	left := keepOwnersLeft(owners)
+	defer left.remove()
+	for some := range slices.Chunk(owners, atOnce) {
 		if ctx.Err() != nil {
 			return b.stoppedAt(errors.New("an interruption"), b.withoutReceipt(owners))
 		}
@@ -113,6 +116,7 @@ func (b *bulkErase) erase(ctx context.Context, owners []string) error {
 		if failure != nil {
 			return b.stoppedAt(failure, b.withoutReceipt(owners))
 		}
+		left.drop(len(some))
 	}
 	return nil
 }
@@ -167,18 +171,6 @@ func (b *bulkErase) stoppedAt(failure error, left []string) error {
 		return fmt.Errorf("%s. They are listed above, for want of a file (%s). Go on by giving just those to --owners", stopped, err.Error())
 	}
 	return fmt.Errorf("%s. Go on with --owners %s and the same other flags, and then delete that file", stopped, path)
-}
-
-func saveOwnersLeft(list string) (path string, _ error) {
-	file, err := os.CreateTemp(".", "owners-left-*.txt")
-	if err != nil {
-		return "", err
-	}
-	_, err = file.WriteString(list)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return "", errors.Join(err, os.Remove(file.Name()))
-	}
-	return file.Name(), nil
 }
 
 func (b *bulkErase) sumUp() {

@@ -30,6 +30,17 @@ func TestASignalLeavesNoErasedOwnerWithoutAReceipt(t *testing.T) {
 	}
 }
 
+func TestAKilledEraseLeavesAFileOfTheOwnersWithoutAReceipt(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	erase := "lethe erase --all --keep-open --owners "
+	term.expect(0, "seq -f a:%g 200 > owners")
+	term.expect(137, "(echo $BASHPID > pid; exec "+erase+"owners"+term.interposed(api.PathErase, 150, "kill -KILL $(cat pid)")+" > printed); exit", "--owners ./owners-left-")
+	term.expect(0, erase+"owners-left-* >> printed", "Erased 72 owners")
+	term.expect(0, "cut -f1 printed | sort | cmp - <(sort owners)")
+	term.expect(0, "ls owners-left-* | wc -l | grep -x 1") // one that ends leaves none
+}
+
 func TestATenantsReferenceNamesNoneOfItsOwners(t *testing.T) {
 	t.Parallel()
 	term := newTerminal(t)

@@ -130,7 +130,7 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		if err != nil {
 			return err
 		}
-		starts := path == api.PathMigrationStart
+		start, starts := body.(*api.StartMigration)
 		if starts { // repeating a start would run a refused one again
 			path, body = api.PathMigrationGet, f.migration()
 			warnIfFinal(ctx, out, m)
@@ -143,7 +143,11 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		} else if undone := m.CheckStarted(); starts && undone != nil {
 			err = errors.New(undone.Error()) // no refusal, since the start may have taken effect
 		}
-		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
+		err = errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
+		if starts && m.State == wire.Counted {
+			reportAbsentFields(ctx, out.Gateway, start.Migration)
+		}
+		return err
 	})
 }
 

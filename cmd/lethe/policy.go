@@ -114,22 +114,6 @@ type PolicyDeleteCmd struct{ PolicyFlags }
 // Run deletes a policy, or reports on it.
 func (c *PolicyDeleteCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		status, err := remote.Call[wire.Status](ctx, out.Gateway, api.PathStatus, struct{}{})
-		if err != nil {
-			return err
-		}
-		if err := checkPolicyExists(status, memory.NewNamespace(c.Namespace.labels...)); err != nil {
-			return err
-		}
 		return c.change(ctx, out, api.PathPolicyDelete, &api.Policy{Namespace: c.Namespace.labels}, watchDelete)
 	})
-}
-
-// checkPolicyExists catches a misspelt name. The cluster calls any absent policy deleted, so that callers can poll.
-func checkPolicyExists(status *wire.Status, namespace memory.Namespace) error {
-	named := func(p wire.PolicyStatus) bool { return p.Namespace == namespace }
-	if slices.ContainsFunc(status.Policies, named) || slices.ContainsFunc(status.Deleting, named) {
-		return nil
-	}
-	return memory.Errorf(memory.NotFound, "there is no policy on %s; unless it is deleted already, check the name with `lethe policy list`", show.Namespace(namespace.Labels()))
 }

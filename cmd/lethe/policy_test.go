@@ -25,15 +25,15 @@ func TestADeleteThatWaitsIsSentOnce(t *testing.T) {
 				reply = waiting
 			case r.URL.Path == api.PathPolicyDelete:
 				reply = `{"namespace":["turns"],"state":"deleted"}`
-			case looks.Add(1) <= 2: // one comes before the delete
+			case looks.Add(1) == 1:
 				reply = `{"policies":[],"deleting_policies":[` + waiting + `]}`
 			}
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write([]byte(reply))
 		}))
 		command := &PolicyDeleteCmd{PolicyFlags{Namespace: labelsFlag{labels: []string{"turns"}}, Wait: true, RemoteFlags: RemoteFlags{Endpoint: gateway.URL}}}
-		if err := command.Run(t.Context()); !errors.Is(err, want) || deletes.Load() != 1 || looks.Load() != 3 {
-			t.Errorf("got %v after %d deletes and %d looks at the status, want %v after 1 and 3", err, deletes.Load(), looks.Load(), want)
+		if err := command.Run(t.Context()); !errors.Is(err, want) || deletes.Load() != 1 || looks.Load() != 2 {
+			t.Errorf("got %v after %d deletes and %d looks at the status, want %v after 1 and 2", err, deletes.Load(), looks.Load(), want)
 		}
 		gateway.Close()
 	}
@@ -44,7 +44,7 @@ func TestASlipInAPolicyIsRefused(t *testing.T) {
 	term := newTerminal(t)
 	term.expect(2, "lethe policy set turns --max-ttl 7 --version 2", "unit")
 	term.expect(0, "lethe policy set turns --max-ttl 7d --version 2", "7d after its last write")
-	term.expect(1, "lethe policy delete turn --wait", "no policy on turn;")
+	term.expect(1, "lethe policy delete turn --wait", `no policy on ["turn"];`)
 	term.expect(1, "lethe policy delete turns/x", "not_found")
 	term.expect(0, "lethe policy delete turns --wait", "is deleted")
 }

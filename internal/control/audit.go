@@ -61,6 +61,14 @@ func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
 	}
 }
 
+// hasAccepted reports whether the trail has a call like this one that has passed. Polls keep theirs in it.
+func (m *Machine) hasAccepted(call *wire.Call) bool {
+	details := m.details(m.redacted(*call))
+	return slices.ContainsFunc(m.trail, func(entry wire.AuditEntry) bool {
+		return entry.Action == call.Verb && entry.Outcome == "ok" && bytes.Equal(entry.Details, details)
+	})
+}
+
 // spareEntry picks the entry that makes room for a key's new one: the oldest, or
 // the key's own oldest once it has half of the trail. So it cannot flush out the others'.
 func (m *Machine) spareEntry(key wire.KeyID) int {

@@ -83,8 +83,9 @@ func tightest(all []capping, name memory.Name, version memory.Version) (found *c
 	return found
 }
 
-// checkDelete refuses to call a namespace's policy deleted if it has none, and another has followed its memories there.
-func (m *Machine) checkDelete(ns memory.Namespace) *memory.Error {
+// checkDelete refuses to call a namespace's policy deleted if it has none, unless the caller is polling a delete.
+func (m *Machine) checkDelete(call *wire.Call) *memory.Error {
+	ns := call.Policy.Namespace
 	if m.policies.has(ns) || slices.ContainsFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == ns }) {
 		return nil
 	}
@@ -93,7 +94,10 @@ func (m *Machine) checkDelete(ns memory.Namespace) *memory.Error {
 			return memory.Errorf(memory.Conflict, "there is no policy on %s, but the one on %s has followed its memories there; delete or change it by that name", ns, c.Namespace)
 		}
 	}
-	return nil
+	if m.hasAccepted(call) {
+		return nil
+	}
+	return memory.Errorf(memory.NotFound, "there is no policy on %s; unless it was deleted long ago, check the name with `lethe policy list`", ns)
 }
 
 // checkLoosening refuses a longer lifetime for memories that a shorter policy has followed to this namespace.

@@ -15,7 +15,7 @@ func capOn(path string, seconds int64) wire.Call {
 
 func deleteOn(path string) wire.Call {
 	call := policyOn(path, 1)
-	call.Verb = wire.DeletePolicy
+	call.Verb, call.By = wire.DeletePolicy, wire.Actor{Name: "ops"}
 	return call
 }
 
@@ -44,7 +44,7 @@ func TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName(t *testing
 				c.refusedByLeader(capOn("archive", 3600), memory.Conflict, `policy on ["notes"] has followed`)
 				c.admitted(capOn("archive", 30))
 				c.admitted(capOn("other", 3600))
-				c.admitted(deleteOn("other"))
+				c.refusedByLeader(deleteOn("other"), memory.NotFound, "no policy")
 				c.ok(named(wire.CommitMigration, start().Migration.Name))
 			}
 			both := capOn("archive", 3600)
@@ -53,7 +53,7 @@ func TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName(t *testing
 
 			c.ok(c.admitted(deleteOn("notes")))
 			c.admitted(deleteOn("notes"))
-			c.admitted(deleteOn("archive"))
+			c.refusedByLeader(deleteOn("archive"), memory.NotFound, "no policy")
 			c.admitted(capOn("archive", 3600))
 		})
 	}
@@ -206,7 +206,7 @@ func TestASaleThatWasRolledBackNeedsTheOperatorsWordAgain(t *testing.T) {
 func TestAPolicyIsNotDeletedInVainByLangGraphsNameForItsMemories(t *testing.T) {
 	c := foundAt(t, memory.StoreVersion)
 	c.ok(c.admitted(capOn("memories/ana", 60)))
-	c.admitted(deleteOn("memories/{owner}"))
+	c.refusedByLeader(deleteOn("memories/{owner}"), memory.NotFound, "no policy")
 	c.migrate(c.admitted(moving("memories", "archive", 1)), wire.CommitMigration)
 	c.refusedByLeader(deleteOn("archive/{owner}"), memory.Conflict, "has followed its memories")
 }

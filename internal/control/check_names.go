@@ -23,7 +23,7 @@ func (m *Machine) CheckNames(call *wire.Call) *memory.Error {
 	case call.Verb == wire.StartMigration && m.isNew(call):
 		return m.checkStart(call)
 	case call.Verb == wire.DeletePolicy && m.isNew(call):
-		return m.checkDelete(call.Policy.Namespace)
+		return m.checkDelete(call)
 	}
 	return nil
 }

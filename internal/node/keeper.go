@@ -18,7 +18,7 @@ func (n *Node) openKeeper() {
 	c := &n.cfg
 	n.keeper = upkeep.New(upkeep.Config{
 		ID: c.ID, Disk: c.Disk, NewDisk: c.NewDisk, PurgeWithin: c.PurgeWithin, DigestEvery: c.DigestEvery, ReplaceAfter: c.ReplaceAfter,
-		LogEntries: c.LogEntries, Cores: c.Cores, CacheBytes: c.CacheBytes, ShardBytes: c.ShardBytes, CPUOf: c.CPUOf, OriginalRemains: c.OriginalRemains,
+		LogEntries: c.LogEntries, Cores: c.Cores, CacheBytes: c.CacheBytes, ShardBytes: c.ShardBytes, CPUOf: c.CPUOf,
 		Loop: n.loop, Clock: &n.clock, Random: n.random, Keys: n.keys, Store: n.store, Pacer: n.pacer, Logger: c.Logger,
 	}, kept{n})
 }

@@ -82,9 +82,7 @@ type Config struct {
 	Cores        int           // that the node may use; they bound its long reads and jobs
 	LongRun      int           // committed writes from which a shard applies them in a job; 0 is apply.LongRun
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
-	// OriginalRemains, if set, reports whether the store that this one was copied from is still there.
-	OriginalRemains func() bool
-	ReplaceAfter    time.Duration // how long a node may be silent; 0 is five minutes
+	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
 	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
 	// Turn it on in tests, on some replicas only, as the simulator does. What it catches was not measured.
 	AlwaysLooks bool // take no leader's word that a name is new, so that state hashes check it

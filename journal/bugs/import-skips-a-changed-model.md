@@ -6,10 +6,10 @@
 
 **Cause.** A shard compares only the floats, and does so while it applies the entry.
 
-**Fix.** `lethe import` reads back each unchanged line that names a model, and refuses it if the memory has another. To save the edit would change an entry's effect, which needs a new store floor.
+**Fix.** The leader screens an import that names models, and refuses it with `conflict` if a line would change only the model of a live record. To save the edit would change an entry's effect. The line of an earlier or later put is judged as before, and so is a touch of a copy that has lost its model below store floor 7.
 
-**Cost.** A repeated import reads those memories once more. In one run each, 30,000 small lines took 1.6 s for 0.9 s, and 3,000 with 1,536 dimensions 1.7 s for 0.7 s.
+**What failed first.** `lethe import` read back each unchanged line. That took 1.7 to 2.4 times as long, needed the role `read`, and did nothing for programs. It is gone.
 
-**Still open** for a key that may not read, and for callers of the HTTP API or the Go client: `TestAProgramsImportDoesNotSkipAChangedModelInSilence`. Their import is atomic, so it cannot be refused once its other lines are saved.
+**Cost.** The leader looks up each line that names a model once more. It sees only what has applied, so of two imports that race with different models, the second can still be called `unchanged`; its repeat is refused.
 
-**Test.** `TestAnImportDoesNotSkipAChangedModelInSilence` in `cmd/lethe`.
+**Tests.** `TestAnImportDoesNotSkipAChangedModelInSilence` and `TestAProgramsImportDoesNotSkipAChangedModelInSilence` in `cmd/lethe`.

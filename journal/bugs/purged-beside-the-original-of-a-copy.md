@@ -6,10 +6,12 @@
 
 **Cause.** The copy knew its original's path only at its first start.
 
-**Fix.** The file `home` keeps the paths of the originals. While a store of the same name is at one, the node claims no purge, and its log says why. It looks once a second, off the loop.
+**Fix.** A store that starts at another path, in another inode, takes a new disk name. Its original is then a former disk: receipts wait, the status says why, and `lethe node declare-destroyed` ends the wait. A directory that was only moved keeps its inode and its name.
 
-**Cost.** Receipts wait until the original is deleted.
+**What failed first.** The node watched the original's path, and confirmed purges once nothing was there. It took a renamed or unmounted original for a deleted one, and only its log said why receipts waited.
 
-**Still open** for an original that is renamed, unmounted or on another machine, or whose copy first started on an earlier release: `TestNoReceiptSaysPurgedBesideAnOriginalThatWasRenamed`. From its path, the node cannot tell such an original from a deleted one. Only an operator's word could, as for a former disk.
+**Cost.** A copy needs the operator's word, even after its original is deleted.
 
-**Test.** `TestNoReceiptSaysPurgedWhileTheOriginalOfACopyIsThere` in `internal/io/server`.
+**What cannot be fixed.** A copy that starts at the same path on another machine has the same bytes and the same path as a volume that was attached there, which has no original. Device numbers and host names change in ordinary restarts, so they cannot tell the two apart. Nor can a store know of a copy that never starts.
+
+**Tests.** `TestReceiptsWaitForTheOriginalOfACopyUntilItIsDeclaredDestroyed` and `TestNoReceiptWaitsAfterADirectoryIsMoved` in `internal/io/server`.

@@ -214,11 +214,6 @@ func (im *Importer) count(b *batch) {
 			im.Refused(line.Number, errPartOfThread)
 			continue
 		}
-		if line := b.lines[i]; b.otherModel[line] {
-			im.counts.Refused++
-			im.Refused(line.Number, errOnlyModel)
-			continue
-		}
 		switch result.Verdict {
 		case wire.LineSaved:
 			im.counts.Imported++

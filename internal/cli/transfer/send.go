@@ -29,10 +29,9 @@ type batch struct {
 	key, after string // its idempotency key, and that of any batch without which it must not apply
 	cancel     func()
 
-	done       chan struct{}
-	results    []api.Judged
-	otherModel map[*input]bool
-	err        error
+	done    chan struct{}
+	results []api.Judged
+	err     error
 }
 
 // launch waits only for room, so that batches take that in their order.
@@ -47,9 +46,6 @@ func (im *Importer) launch(ctx context.Context, lines []*input, after string) *b
 		if b.err == nil {
 			defer im.underWay.Release(room)
 			b.results, b.err = im.send(ctx, b)
-		}
-		if b.err == nil {
-			b.otherModel, b.err = im.otherModels(ctx, b)
 		}
 	}()
 	return b

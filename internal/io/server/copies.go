@@ -11,8 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
-	"slices"
 	"syscall"
 
 	"github.com/lanternway/lethe/internal/io/host"
@@ -28,8 +26,10 @@ type home struct {
 	Name  string `json:"name"` // random
 	Dir   string `json:"dir"`  // the node's, which has the lock
 	Store string `json:"store"`
-	// Originals are the stores that it was copied from. No erase reaches them.
-	Originals []string `json:"originals,omitempty"`
+	// Inode tells a store that was moved from one that was copied.
+	Inode string `json:"inode,omitempty"`
+	// Copy is new after each copying. The original is then a former disk, since no erase reaches it.
+	Copy string `json:"copy,omitempty"`
 }
 
 // Files in a store's folder.
@@ -66,9 +66,15 @@ func settleHome(cfg Config, last home) (left bool, err error) {
 	if err = cmp.Or(dirErr, err); err != nil {
 		return false, err
 	}
-	here := home{cmp.Or(last.Name, rand.Text()), dir, store, last.Originals}
+	inode, err := inodeOf(store)
+	if err != nil {
+		return false, err
+	}
+	here := home{cmp.Or(last.Name, rand.Text()), dir, store, inode, last.Copy}
 	if last.Name != "" && last.Store != here.Store {
-		here.Originals = append(slices.Clone(last.Originals), last.Store)
+		if last.Inode != here.Inode {
+			here.Copy = rand.Text()
+		}
 		if err := lookBack(cfg, last, here); errors.Is(err, errUnmarked) {
 			return false, fmt.Errorf("%w\nIf the original were started, it would lack this copy's writes and erases. Make %s writable, or delete it. "+
 				"If you can do neither, delete %s, and see to it that the original never starts", err, last.Store, filepath.Join(store, homeName))
@@ -77,9 +83,10 @@ func settleHome(cfg Config, last home) (left bool, err error) {
 				"Start the node again. If that disk has failed for good, delete %s first", last.Store, err, filepath.Join(store, homeName))
 		}
 	}
-	here.Originals = here.remainingOriginals()
-	if !reflect.DeepEqual(last, here) {
-		if err := writeHome(store, here); err != nil {
+	if last != here {
+		err := writeHome(store, here)
+		stays := last.Dir == here.Dir && last.Store == here.Store
+		if err != nil && (!stays || !takesNoWrites(err)) { // a node must start to free a full disk
 			return false, err
 		}
 	}
@@ -207,6 +214,14 @@ func digestOf(path string) (string, error) {
 	sum := sha256.New()
 	_, err = io.Copy(sum, f)
 	return string(sum.Sum(nil)), err
+}
+
+func inodeOf(path string) (string, error) {
+	var stat syscall.Stat_t
+	if err := syscall.Stat(path, &stat); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return fmt.Sprint(stat.Dev, ":", stat.Ino), nil
 }
 
 func isSameFile(a, b string) (bool, error) {

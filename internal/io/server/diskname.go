@@ -16,7 +16,8 @@ import (
 // It lies beside the store, so that a discard can pass it on to the next.
 type diskName struct {
 	ID    uint64 `json:"id"`
-	Store string `json:"store"` // the name in its home; empty after a discard
+	Store string `json:"store"`          // the name in its home; empty after a discard
+	Copy  string `json:"copy,omitempty"` // as in its home
 	// New says that the disk began empty under an id that may have had another. It is for a cluster that has listed no name.
 	New bool `json:"new,omitempty"`
 }
@@ -39,7 +40,8 @@ func nameDisk(cfg Config) (diskName, error) {
 		return diskName{}, err
 	}
 	name, err := readDiskName(cfg.Dir)
-	if err != nil || name.Store == store.Name {
+	isCopied := store.Copy != "" && store.Copy != name.Copy // an older binary drops it from the home
+	if err != nil || name.Store == store.Name && !isCopied {
 		return name, err
 	}
 	if name.ID == 0 || name.Store != "" {
@@ -49,7 +51,7 @@ func nameDisk(cfg Config) (diskName, error) {
 		}
 		name = diskName{ID: newDiskID(), New: cfg.GivenID && !slices.ContainsFunc(files, holdsData)}
 	}
-	name.Store = store.Name
+	name.Store, name.Copy = store.Name, store.Copy
 	if err = host.ReplaceFile(diskNameFile(cfg.Dir), wire.JSON(name)); takesNoWrites(err) {
 		return diskName{}, nil
 	}

@@ -264,27 +264,3 @@ func TestALoneNodeRefusesAStoreThatLiesOneFolderTooDeep(t *testing.T) {
 	d.must(os.CopyFS(server.StoreDir(store), os.DirFS(saved)))
 	d.refusesOn(p, p.Dir)
 }
-
-func TestNoReceiptSaysPurgedWhileTheOriginalOfACopyIsThere(t *testing.T) {
-	d, p := loneNode(t)
-	original, copied := d.goOnInACopy(p)
-	d.must(p.Start("--dir="+copied, "--purge-within=1s"))
-	ctx := devtest.Context(t)
-	erased, err := d.EraseOwner(ctx, diarist)
-	d.must(err)
-	state := func() client.ReceiptState {
-		status, err := d.Receipt(ctx, erased.Receipt)
-		d.must(err)
-		return status.State
-	}
-	passes := func() int { return strings.Count(p.Output(), "msg=purged") }
-	for before := passes(); passes() < before+8; time.Sleep(50 * time.Millisecond) {
-		if state() == client.Purged {
-			t.Fatal("the receipt says purged, and the original has the notes")
-		}
-	}
-	d.must(os.RemoveAll(original))
-	for state() != client.Purged {
-		time.Sleep(50 * time.Millisecond)
-	}
-}

@@ -91,9 +91,6 @@ func (k *Keeper) hasFormerDisk() bool {
 // purgeClaim says that a shard is absent only if none of its rows can have come
 // since the pass began, or can still come. That word clears the node for good.
 func (k *Keeper) purgeClaim(id wire.GroupID, ask *wire.PurgeAsk) *wire.PurgeClaim {
-	if k.cfg.OriginalRemains != nil && k.cfg.OriginalRemains() {
-		return &wire.PurgeClaim{} // no pass reaches those files
-	}
 	claim := k.purger.done.claim(ask.Range)
 	if claim.Absent != 0 && (k.mayYetHold(id, ask.Roster) || k.purger.done.missed(id, k.node.Map())) {
 		claim.Absent = 0

@@ -38,7 +38,6 @@ type Config struct {
 	Disk, ShardBytes                       uint64
 	NewDisk                                bool                            // as in node.Config
 	CPUOf                                  func(work func()) time.Duration // likewise
-	OriginalRemains                        func() bool                     // likewise
 
 	Loop   sched.Loop
 	Clock  Clock

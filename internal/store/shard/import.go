@@ -22,6 +22,15 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 	return refusal
 }
 
+func (st *step) checkModels(place memory.Hash, req *wire.Request) (refusal *memory.Error, err error) {
+	if !req.Imports() || !req.NamesModels() {
+		return nil, nil
+	}
+	v := barrier.Read(st.batch, st.rules.Barrier(), st.time, 0)
+	refusal = imports.EvidenceOf(st.rules, st.batch, v.Owner(place)).CheckModels(req)
+	return refusal, v.Err()
+}
+
 // renewCopy leaves the evidence that a renewal would, or a put of another record to the thread.
 func (w *writing) renewCopy(op *wire.Op, live barrier.Live) (expiresAt memory.Time) {
 	w.unproven = cmp.Or(w.unproven, w.gate.checkMove(w.step, w.owner, live))

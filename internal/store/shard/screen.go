@@ -24,7 +24,11 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 		if mayRepeat, err := st.mayRepeatKeptWrite(place, req); mayRepeat || err != nil {
 			return inDoubt(mayRepeatKeptWords), err
 		}
-		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkFindable(req)); refusal != nil {
+		otherModel, err := st.checkModels(place, req)
+		if err != nil {
+			return Outcome{}, err
+		}
+		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkFindable(req), otherModel); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 		outcome.Forgotten = outcome.Response != nil

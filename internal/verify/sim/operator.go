@@ -204,8 +204,12 @@ func (w *world) changePolicy() {
 		call.Policy = new(w.records.DrawPolicy(w.releases, w.Rand, w.fleet.version+pick[memory.Version](w.dice, 0, 0, 1)))
 		w.policies = append(w.policies, call.Policy.Namespace)
 	}
-	if err := w.ask(call).Err; err != nil && (err.Code == memory.NeedsFloor || err.Code == memory.Conflict) {
+	switch err := w.ask(call).Err; {
+	case err == nil:
+	case err.Code == memory.NeedsFloor, err.Code == memory.Conflict:
 		return // the checker demands the cause
+	case err.Code == memory.NotFound:
+		return // its set was refused, or a restore has lost it
 	}
 	if call.Policy.Version > w.fleet.version {
 		w.must(call)
