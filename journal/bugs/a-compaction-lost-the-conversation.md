@@ -10,6 +10,9 @@ A compaction by hand gets no snapshot from the SDK, so it depends on the head th
 **Tried or weighed first.** A first position in the head would make any length atomic, but released handles would show the replaced messages.
 
 **Cost.** An erase for each old message, where there was one for the thread. The hooks are inner names, so the package now allows only 0.33 of the SDK.
-The SDK still clears and adds, with its own sessions too, for a subclass that overrides `clear_session`, and for a compaction by hand around an `EncryptedSession`. That is a known issue.
+
+**Two setups that the hooks missed.** The SDK still cleared and added for a subclass that overrides `clear_session`, and for a compaction by hand around an `EncryptedSession`, whose class has no hook.
+The session now sees on the stack of awaits that a compaction is calling, and puts that clear off into the batch of the next add. The same holds for the SDK's rollback.
+A refusal would not do: after a failed clear, the SDK pops whatever another request has added. A wrapper of your own that clears in a task of its own hides the caller, and gets a plain clear.
 
 **Test.** `test_whatever_comes_between_a_compactions_requests_loses_no_turn` and its neighbours in `test_openai_session.py`. One compares the hooks with those of `SQLiteSession`.

@@ -15,6 +15,7 @@ The readers now keep a leading U+FEFF, take a very large number for a float, tak
 
 **Cost.** A run loads and serializes the other language's items once more. A thread of one language pays a look at each item's type.
 
-**Still open.** A `DeltaChannel`'s snapshot is a single item, so JavaScript writes all of it anew.
+**Snapshots.** A `DeltaChannel`'s snapshot is a single item, so JavaScript wrote all of it anew. One that has messages of Python now takes Python's own form, in which each unchanged message keeps its bytes. To skip such snapshots would have made every read replay the whole thread.
+It still takes JSON if one of JavaScript's own items has no such form: anything but a human, AI, system or tool message with plain fields, or one with an integer that JavaScript has rounded.
 
 **Tests:** those on messages and values in `saver-with-python.test.js`.

@@ -8,6 +8,6 @@
 
 **Tried or weighed first.** A look without the notice loses the add that falls between the look and the erase. To end the passes in silence could leave a memory that an add drew from an erased one.
 
-**Cost.** Each insert has one more check. If the eraser dies, other `user_id`s cannot add for 60 s. A delete by keys still leaves what was derived from an expired memory.
+**Cost.** Each insert has one more check. If the eraser dies, other `user_id`s cannot add for 60 s.
 
 **Test.** `test_a_delete_ends_beside_steady_adds`, `test_a_reset_takes_what_was_derived_from_an_expired_memory` and `test_a_reset_spares_the_first_add_of_another_user_id`.

@@ -180,7 +180,7 @@ async def mem0(stack, endpoint, url, answer):
     import psycopg
     from mem0 import Memory
 
-    example = runpy.run_path(Path(__file__).parents[1] / "examples/frameworks/with_mem0.py")
+    example = runpy.run_path(str(Path(__file__).parents[1] / "examples/frameworks/with_mem0.py"))
     lethe, scripted = stack.enter_context(Lethe(endpoint)), example["Scripted"]()
     options = {
         "connection_string": url,

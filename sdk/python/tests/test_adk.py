@@ -302,9 +302,24 @@ def test_a_turn_replaces_a_memory_beside_a_parallel_one(endpoint, other, owner, 
     replace_beside_a_parallel_turn(endpoint, other, owner, has_recalled, lambda append: append)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="either turn may have made the search")
-def test_a_turn_replaces_a_memory_beside_one_that_appends_in_other_tasks(endpoint, other, owner):
-    replace_beside_a_parallel_turn(endpoint, other, owner, False, asyncio.create_task)
+@pytest.mark.parametrize("has_recalled", [False, True])
+def test_a_turn_replaces_a_memory_beside_one_that_appends_in_other_tasks(endpoint, other, owner, has_recalled):
+    replace_beside_a_parallel_turn(endpoint, other, owner, has_recalled, asyncio.create_task)
+
+
+@on_a_loop
+async def test_a_turn_that_appends_in_other_tasks_is_guarded_though_it_turns_to_other_sessions(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk = Adk(lethe, owner)
+    await adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "memory")])
+    await adk.say(earlier := await adk.create("earlier"), "Hello")
+    await asyncio.create_task(adk.say(trip := await adk.create(), "What do you know?"))
+    await adk.get(earlier.id)
+    assert await adk.recall(SECRET)
+    other.erase_key(adk.owner, ["adk", "app", "memories"], "memory")
+    with pytest.raises(StaleSessionError):
+        await adk.say(trip, SECRET)
 
 
 def replace_beside_a_parallel_turn(endpoint, other, owner, has_recalled, carry_out):
@@ -435,7 +450,6 @@ def test_threads_and_sessions_outlast_a_re_key_of_their_fields(tmp_path):
             asyncio.run(after(lethe))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each read of a session has a handle of its own")
 @on_a_loop
 async def test_a_turn_holds_what_it_reads_from_another_session(lethe, other, owner):
     from google.adk.errors import StaleSessionError
@@ -449,7 +463,29 @@ async def test_a_turn_holds_what_it_reads_from_another_session(lethe, other, own
         await adk.say(trip, event.content.parts[0].text)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells it from the task of a later turn")
+@on_a_loop
+async def test_a_turn_may_delete_a_session_that_it_has_read(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    await adk.say(await adk.create("health"), SECRET)
+    await adk.say(trip := await adk.create(), "Forget our other talk")
+    assert await adk.get("health")
+    await adk.sessions.delete_session(**adk.user, session_id="health")
+    await adk.say(trip, "It is gone")
+
+
+@on_a_loop
+async def test_another_requests_read_and_delete_spare_a_turn(lethe, other, owner):
+    async def tidy():
+        assert await adk.get("health")
+        await adk.sessions.delete_session(**adk.user, session_id="health")
+
+    adk = Adk(lethe, owner)
+    await adk.say(await adk.create("health"), SECRET)
+    await adk.say(trip := await adk.create(), "Hello")
+    await without_context(tidy())
+    await adk.say(trip, "Hello to you")
+
+
 @on_a_loop
 async def test_a_task_that_outlives_its_turn_stays_under_its_guard(lethe, other, owner):
     from google.adk.errors import StaleSessionError
@@ -467,8 +503,11 @@ async def test_a_task_that_outlives_its_turn_stays_under_its_guard(lethe, other,
         await task
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="the store takes only Unicode")
 @on_a_loop
 async def test_an_event_may_have_a_lone_surrogate(lethe, other, owner):
     adk = Adk(lethe, owner)
     await adk.say(await adk.create(), "cut at \ud83d")
+    [event] = (session := await adk.get()).events
+    assert event.content.parts[0].text == "cut at \ud83d"
+    await adk.memory.add_session_to_memory(session)
+    assert await adk.recall("cut \ud83d") == ["cut at ?"]

@@ -2,6 +2,7 @@
 
 import copy
 import random
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from datetime import UTC, datetime
 from http.server import ThreadingHTTPServer
 
 import pytest
-from conftest import dev, rename
+from conftest import dev, migrate, rename
 from test_adapters import stored, texts
 from turns import SECRET, example, mem0_memories
 
@@ -69,17 +70,59 @@ def test_the_memories_follow_a_re_key_of_their_owner(tmp_path, new_id):
         assert not lethe.list("new-ana")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the owner's from before a re-key")
+def save_as_released(lethe, owner, user_id, text):
+    """Those records say nothing of guests, and their messages have no user_id."""
+    embedding = example("mem0").Scripted().embed(text, "add")
+    lethe.put(owner, ["mem0", "memories"], text, {"data": text, "user_id": user_id}, ttl=600, embedding=embedding)
+    lethe.put(owner, ["mem0", "messages", f"user_id={user_id}"], "1", {"role": "user", "content": text}, ttl=600)
+
+
 def test_the_owner_gets_no_unmarked_memory_of_another_user_id(mem0, other, owner):
-    other.put(owner, ["mem0", "memories"], "1", {"data": SECRET, "user_id": "bo"}, ttl=600)
-    assert not mem0(user_id=None).get_all(filters={"user_id": owner})["results"]
+    save_as_released(other, owner, "bo", SECRET)
+    before, filters = stored(other, owner), {"user_id": owner}
+    save_as_released(other, owner, owner, "Has a bike")
+    assert texts(mem0(user_id=None).get_all(filters=filters)) == ["Has a bike"]
+    assert texts(mem0(user_id=None).search(SECRET, filters=filters, top_k=1, threshold=0)) == ["Has a bike"]
+    assert mem0(user_id=None).get(SECRET) is None
+    mem0(user_id=None).reset()
+    assert stored(other, owner) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no list shows an expired key")
-def test_a_delete_by_keys_takes_what_was_derived_from_an_expired_memory(mem0, other, owner):
-    derive_from_an_expired(other, owner, mem0().add("Hello", user_id="ana", run_id="a", infer=False))
-    mem0().delete_all(run_id="a")
-    assert not other.list(owner)
+def test_unmarked_memories_follow_a_re_key_of_their_owner(tmp_path):
+    def owners_texts(lethe):
+        return texts(mem0_memories().of(lethe.user("new-ana")).get_all(filters={"user_id": "new-ana"}))
+
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster:
+        url = cluster.endpoints[0]
+        with Lethe(url, version=2) as lethe:
+            save_as_released(lethe, "old-ana", "old-ana", "Has a bike")
+            save_as_released(lethe, "old-ana", "old-bo", SECRET)
+            rename(url, "owners", "old-{id}", "new-{id}")
+            assert owners_texts(lethe) == ["Has a bike"]
+        subprocess.run(["lethe", "floor", "raise", "4", "--wait", "--evict", f"--endpoint={url}"], check=True)
+        migrate(url, "commit", "owners")
+        with Lethe(url, version=4) as lethe:
+            assert owners_texts(lethe) == ["Has a bike"]
+            mem0_memories().of(lethe.user("new-ana")).reset()
+            assert {each.value["data" if "data" in each.value else "content"] for each in lethe.list("new-ana")} == {
+                SECRET
+            }
+
+
+@pytest.mark.parametrize("user_id", ["ana", None])
+@pytest.mark.parametrize("ids", [(), ("run_id",), ("agent_id",), ("run_id", "agent_id")])
+def test_a_delete_by_keys_takes_what_was_derived_from_an_expired_memory(mem0, other, owner, user_id, ids):
+    def add(user_id, id):
+        return mem0(user_id=user_id).add("Hello", user_id=user_id or owner, run_id=id, agent_id=id, infer=False)
+
+    add("bo", "a")
+    derive_from_an_expired(other, owner, add(user_id, "a"))
+    mem0(user_id="bo").delete_all(run_id="a")
+    mem0(user_id=user_id).delete_all(run_id="b")
+    add("bo", "b")
+    assert other.get(owner, ["profile"], "health")
+    mem0(user_id=user_id).delete_all(user_id or owner, **dict.fromkeys(ids, "a"))
+    assert not other.get(owner, ["profile"], "health")
 
 
 def derive_from_an_expired(other, owner, added):
@@ -167,10 +210,12 @@ def test_filters_look_into_lists_or_are_refused(mem0):
         (["private"], {"tags": "private"}),
         (["private"], {"tags": {"eq": "private", "in": ["old"]}}),
         (["sport"], {"NOT": [{"tags": "private"}]}),
-        (["sport"], {"tags": {"ne": "private"}}),
+        (["private", "sport"], {"tags": {"ne": "other"}}),
         ([], {"missing": {"ne": "private"}}),
     ]:
         assert texts(mem0().get_all(filters={"user_id": "ana", **filters})) == wanted, filters
+    with pytest.raises(InvalidRequestError, match="tags"):  # the default store would give it for "old"
+        mem0().get_all(filters={"user_id": "ana", "tags": {"ne": "private"}})
     with pytest.raises(InvalidRequestError, match="years"):
         mem0().get_all(filters={"user_id": "ana", "NOT": [{"years": {"gte": 2000}}]})
 

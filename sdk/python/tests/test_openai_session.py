@@ -6,7 +6,7 @@ import random
 from contextlib import nullcontext, suppress
 
 import pytest
-from test_adapters import on_a_loop, stored
+from test_adapters import on_a_loop
 from turns import SECRET
 
 from lethe import AsyncLethe, ConflictError, LetheError, StaleEpochError
@@ -29,7 +29,7 @@ async def turn(session, text):
     await Runner.run(Agent(name="a", model=ScriptedModel([[assistant_message("Noted.")]])), text, session=session)
 
 
-def compacting(session, meanwhile=lambda: None):
+def compacting(session, meanwhile=lambda: None, due=True):
     """Compacts after each turn, through a client that calls no host. The summary quotes all that it was given."""
     import httpx2
     from agents import OpenAIResponsesCompactionSession
@@ -41,7 +41,7 @@ def compacting(session, meanwhile=lambda: None):
         return httpx2.Response(200, json={"id": "1", "output": [summary]})
 
     client = AsyncOpenAI(api_key="none", http_client=httpx2.AsyncClient(transport=httpx2.MockTransport(answer)))
-    options = {"client": client, "compaction_mode": "input", "should_trigger_compaction": lambda _: True}
+    options = {"client": client, "compaction_mode": "input", "should_trigger_compaction": lambda _: due}
     return OpenAIResponsesCompactionSession("trip", session, **options)
 
 
@@ -54,17 +54,33 @@ def subclass(thread):
                 [each | {"id": "marked"} if "encrypted_content" in each else each for each in items]
             )
 
+        async def clear_session(self):
+            await super().clear_session()
+
     return Marking(thread)
 
 
-@pytest.mark.parametrize(("by_hand", "is_subclass"), [(False, False), (True, False), (False, True)])
+def encrypted(session):
+    from agents.extensions.memory.encrypt_session import EncryptedSession
+
+    return EncryptedSession("trip", session, encryption_key="key")
+
+
+@pytest.mark.parametrize(
+    ("by_hand", "kind"), [(False, "plain"), (True, "plain"), (False, "subclass"), (True, "encrypted")]
+)
 @pytest.mark.parametrize("event", ["outage", "erase", "append"])
-def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, other, owner, event, by_hand, is_subclass):
+def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, other, owner, event, by_hand, kind):
     from lethe.openai_agents import LetheSession
 
+    make = {"plain": LetheSession, "subclass": subclass, "encrypted": lambda trip: encrypted(LetheSession(trip))}[kind]
+
+    def anothers(owner):
+        return make(other.user(owner, ttl=600).thread("trip"))
+
     async def attempt(lethe, owner, passed):
-        trip, happened = other.user(owner, ttl=600).thread("trip"), []
-        trip.append(*said("first"))
+        happened = []
+        await anothers(owner).add_items(said("first"))
         other.put(owner, ["facts"], "seat", "window", ttl=600)
 
         def fault(forward):
@@ -81,18 +97,17 @@ def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, othe
         ana = lethe.user(owner, ttl=600)
         await ana.get(["facts"], "seat")
         faults = [*[lambda forward: forward()] * passed, fault]
-        session = compacting(
-            (subclass if is_subclass else LetheSession)(ana.thread("trip")), lambda: proxy.faults.extend(faults)
-        )
+        session = compacting(make(ana.thread("trip")), lambda: proxy.faults.extend(faults))
         with suppress(LetheError):
             await (session.run_compaction({"force": True}) if by_hand else turn(session, "second"))
         proxy.faults.clear()
         messages = other.user(owner).thread("trip").messages()
-        assert "first" in str(messages)
+        assert "first" in str(items := await anothers(owner).get_items())
         if not happened:
-            assert [(each["type"], each["id"]) for each in messages] == [
-                ("compaction", "marked" if is_subclass else "1")
+            assert [(each["type"], each["id"]) for each in items] == [
+                ("compaction", "marked" if kind == "subclass" else "1")
             ]
+            assert len(messages) == 1
         elif event == "append":
             assert messages[-1:] == said("another's")
         return happened
@@ -108,11 +123,6 @@ def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, othe
 
 @on_a_loop
 async def test_a_compaction_by_hand_keeps_a_turn_that_came_during_its_summary(lethe, other, owner):
-    from agents.extensions.memory.encrypt_session import EncryptedSession
-
-    def encrypted(session):
-        return EncryptedSession("trip", session, encryption_key="key")
-
     await encrypted(session_of(lethe, owner)).add_items(said("first"))
     another = other.user(owner, ttl=600).thread("trip")
     session = encrypted(compacting(session_of(lethe, owner), lambda: another.append(*said("another's"))))
@@ -146,43 +156,10 @@ async def test_a_pop_with_the_wrong_key_erases_nothing(lethe, other, owner):
     assert [await encrypted("right").pop_item() for _ in range(3)] == [*said(2, 1), None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the SDK clears, and then adds")
-def test_a_compaction_by_hand_around_an_encrypted_session_loses_no_turn(endpoint, other, owner):
-    from agents.extensions.memory.encrypt_session import EncryptedSession
-
-    from lethe.openai_agents import LetheSession
-
-    class ErasingBetween(LetheSession):
-        async def add_items(self, items):
-            other.erase_key(owner, ["facts"], "seat")
-            await super().add_items(items)
-
-    async def compact(lethe, other, owner):
-        await EncryptedSession("trip", session_of(lethe, owner), encryption_key="key").add_items(said("first"))
-        other.put(owner, ["facts"], "seat", "window", ttl=600)
-        ana = lethe.user(owner, ttl=600)
-        await ana.get(["facts"], "seat")
-        session = compacting(EncryptedSession("trip", ErasingBetween(ana.thread("trip")), encryption_key="key"))
-        with pytest.raises(StaleEpochError):
-            await session.run_compaction({"force": True})
-        assert await session_of(lethe, owner).get_items()
-
-    on_a_loop(compact)(endpoint, other, owner)
-
-
 @pytest.mark.parametrize("is_cleared", [False, True])
-def test_a_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, other, owner, is_cleared):
-    resume_after_approval(endpoint, other, owner, is_cleared=is_cleared, is_encrypted=False)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an encrypted item shows no call")
-def test_an_encrypted_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, other, owner):
-    resume_after_approval(endpoint, other, owner, is_cleared=True, is_encrypted=True)
-
-
-def resume_after_approval(endpoint, other, owner, *, is_cleared, is_encrypted):
+@pytest.mark.parametrize("kind", ["plain", "encrypted", "encrypted compaction", "compaction of encrypted"])
+def test_a_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, other, owner, kind, is_cleared):
     from agents import Agent, Runner, RunState, function_tool
-    from agents.extensions.memory.encrypt_session import EncryptedSession
     from agents.testing import ScriptedModel, assistant_message, function_call
 
     @function_tool(needs_approval=True)
@@ -192,7 +169,12 @@ def resume_after_approval(endpoint, other, owner, *, is_cleared, is_encrypted):
     async def requests(lethe, other, owner):
         def session():
             plain = session_of(lethe, owner, session_settings={"limit": 0})
-            return EncryptedSession("trip", plain, encryption_key="key") if is_encrypted else plain
+            return {
+                "plain": plain,
+                "encrypted": encrypted(plain),
+                "encrypted compaction": encrypted(compacting(plain, due=False)),
+                "compaction of encrypted": compacting(encrypted(plain), due=False),
+            }[kind]
 
         steps = [function_call("book", {"note": SECRET}, call_id="1")], [assistant_message(SECRET)]
         agent = Agent(name="a", model=ScriptedModel([*steps]), tools=[book])
@@ -203,9 +185,11 @@ def resume_after_approval(endpoint, other, owner, *, is_cleared, is_encrypted):
         state.approve(state.get_interruptions()[0])
         with pytest.raises(StaleEpochError) if is_cleared else nullcontext():
             await Runner.run(agent, state, session=session())
+        kept = str(await session().get_items(10))
+        assert (SECRET in kept, "Booked" in kept) == (not is_cleared, not is_cleared)
+        assert bool(other.user(owner).thread("trip").messages()) != is_cleared
 
     on_a_loop(requests)(endpoint, other, owner)
-    assert (SECRET in stored(other, owner), "Booked" in stored(other, owner)) == (not is_cleared, not is_cleared)
 
 
 @on_a_loop

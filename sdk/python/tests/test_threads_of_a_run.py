@@ -88,15 +88,25 @@ def test_a_handed_guard_knows_of_the_delete_of_a_thread(saver, store, graph, oth
     assert ("queued" in texts(graph.get_state(on(f"{owner}/trip")).values)) == ("theirs" not in order)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request gives an owner's epoch at an earlier time")
-def test_a_handed_guard_knows_of_a_delete_before_its_runs_first_read(store, graph, other, owner):
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_handed_guard_knows_of_a_delete_before_its_runs_first_read(store, graph, other, owner, workers):
     def request(_):
         delete_elsewhere(other, owner)
         return store.guard_for(owner)
 
-    with store.resume(RunnableLambda(request).invoke(None)), contextlib.suppress(StaleEpochError):
+    guard = RunnableLambda(request).invoke(None)
+    for _ in range(workers - 1):
+        with store.resume(guard):
+            guard = store.guard_for(owner)
+    with store.resume(guard), pytest.raises(StaleEpochError):
         graph.invoke(say("queued"), on(f"{owner}/trip"))
     assert not graph.get_state(on(f"{owner}/trip")).values
+
+
+def test_a_handed_guard_minds_no_delete_before_its_run(store, graph, other, owner):
+    delete_elsewhere(other, owner)
+    with store.resume(RunnableLambda(store.guard_for).invoke(owner)):
+        assert "queued" in texts(graph.invoke(say("queued"), on(f"{owner}/trip")))
 
 
 def caching(recall, calls):

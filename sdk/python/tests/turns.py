@@ -25,7 +25,8 @@ SECRET = "diabetes"
 
 @cache
 def example(name):
-    return SimpleNamespace(**runpy.run_path(Path(__file__).parents[1] / "examples/frameworks" / f"with_{name}.py"))
+    path = Path(__file__).parents[1] / "examples/frameworks" / f"with_{name}.py"
+    return SimpleNamespace(**runpy.run_path(str(path)))  # inspect fails on a module whose __file__ is no string
 
 
 class Model:

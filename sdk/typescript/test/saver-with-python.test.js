@@ -7,7 +7,7 @@ import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
-import { AIMessage, HumanMessage, ToolMessage } from "@langchain/core/messages";
+import { AIMessage, AIMessageChunk, HumanMessage, ToolMessage } from "@langchain/core/messages";
 import { Annotation, Command, emptyCheckpoint, interrupt, Send, START, StateGraph } from "@langchain/langgraph";
 import { StaleEpochError } from "@lanternway/lethe";
 import { LetheSaver } from "@lanternway/lethe/langgraph";
@@ -335,12 +335,23 @@ test("so does a subgraph that has ended beside a node that waits", async () => {
   assert.ok(await startsWithOddMessages(id));
 });
 
-openBug("a snapshot of a DeltaChannel leaves Python's messages as they are", /has changed them/, async () => {
-  const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
+test("a snapshot of a DeltaChannel leaves Python's messages as they are", async () => {
+  const usage_metadata = { input_tokens: 3, output_tokens: null };
+  const said = () => [
+    new AIMessageChunk({ content: [{ type: "text", text: "One moment" }], id: randomUUID(), usage_metadata }),
+    new AIMessage({ content: "", id: randomUUID(), tool_calls: [{ name: "book", args: { seat: 1.5 } }] }),
+    new ToolMessage({ content: "Booked", id: randomUUID(), tool_call_id: "1", artifact: { seat: null } }),
+  ];
+  const [id, graph] = [newId(), chat([() => ({ messages: said() })], STATES.delta).compile({ checkpointer: saver })];
   await python(`texts(graphs["delta"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
-  for (let turn = 0; turn < 5; turn++) await graph.invoke(say("thanks"), on(id));
-  const first = `graphs["delta"].get_state(on("${id}")).values["messages"][0]`;
-  assert.ok(await python(`${first}.artifact["seats"] == {12}`), "JavaScript has changed them");
+  let state;
+  for (let turn = 0; turn < 10; turn++) state = await graph.invoke(say("thanks"), on(id));
+  const messages = `graphs["delta"].get_state(on("${id}")).values["messages"]`;
+  assert.ok(await python(`repr(${messages}[:4]) == repr(${ODD_MESSAGES})`), "JavaScript has changed them");
+  const parts = ({ type, content, id, tool_calls = [] }) => [type, content, id, tool_calls.map(({ args }) => args)];
+  const inPython = `[[m.type.replace("AIMessageChunk", "ai"), m.content, m.id, [c["args"] for c in getattr(m, "tool_calls", [])]] for m in ${messages}]`;
+  assert.deepEqual(await python(inPython), state.messages.map(parts));
+  assert.deepEqual((await graph.getState(on(id))).values.messages.map(parts), state.messages.map(parts));
 });
 
 /** Gives a graph of one step, whose channels take any value. */

@@ -237,12 +237,15 @@ test("the functional API keeps the results of tasks across an interrupt", async 
   assert.deepEqual([await flow.invoke(new Command({ resume: 2 }), trip), calls], [42, 1]);
 });
 
+// These two time out on a busy machine unless their client waits longer than its default.
+const patientSaver = saverOn(new Lethe(endpoint, { timeoutMs: 120_000 }));
+
 test("a step may have more tasks than a batch has room for", async () => {
   const { trip } = newTrip();
   const graph = new StateGraph(Annotation.Root({ sum: Annotation({ reducer: (a, b) => a + b, default: () => 0 }) }))
     .addNode("add", (n) => ({ sum: n || interrupt("how much?") }))
     .addConditionalEdges(START, () => Array.from({ length: 1100 }, (_, n) => new Send("add", n)))
-    .compile({ checkpointer: saver });
+    .compile({ checkpointer: patientSaver });
   await graph.invoke({}, trip);
   assert.deepEqual((await graph.getState(trip)).values, { sum: (1099 * 1100) / 2 });
 });
@@ -250,7 +253,7 @@ test("a step may have more tasks than a batch has room for", async () => {
 test("and so may more subgraphs save at once", async () => {
   const { thread_id } = newTrip().trip.configurable;
   const saveTwice = async (_, n) =>
-    save(saver, await save(saver, { configurable: { thread_id, checkpoint_ns: `${n}` } }, {}), { n });
+    save(patientSaver, await save(patientSaver, { configurable: { thread_id, checkpoint_ns: `${n}` } }, {}), { n });
   const configs = await RunnableLambda.from(() => Promise.all(Array.from({ length: 600 }, saveTwice))).invoke({});
   assert.deepEqual((await saver.get(configs[599])).channel_values, { n: 599 });
 });
@@ -518,13 +521,24 @@ test("a run may delete a thread from outside it and start over, unless another h
   }
 });
 
-test("a run may delete a thread several times at once, and those hide no delete of another's", async () => {
+test("a run may delete a thread several times at once, and those hide no delete of another's", async (t) => {
   for (const byAnother of [false, true]) {
+    const client = new Lethe(endpoint);
+    const [saver, erase] = [saverOn(client), client.eraseNamespace.bind(client)];
     const [graph, { owner, trip }] = [chat().compile({ checkpointer: saver }), newTrip()];
+    let deletes, first, overlaps;
+    // If the erases overlap, the first to apply is the last to be answered.
+    t.mock.method(client, "eraseNamespace", async (request) => {
+      if (first) return ((overlaps = true), first.then(() => erase(request)));
+      const erased = await (first = erase(request));
+      if (overlaps) await Promise.allSettled(deletes.slice(1));
+      return erased;
+    });
     const compact = RunnableLambda.from(async () => {
       await graph.invoke(say("long"), trip);
       if (byAnother) await other.eraseNamespace({ owner, namespace: ["checkpoints", "{owner}/trip"] });
-      await Promise.all(Array.from({ length: 8 }, () => saver.deleteThread(`${owner}/trip`)));
+      deletes = Array.from({ length: 8 }, () => saver.deleteThread(`${owner}/trip`));
+      await Promise.all(deletes);
       return texts(await graph.invoke(say("summary"), trip))[0];
     }).invoke({});
     if (byAnother) await assert.rejects(compact, StaleEpochError);

@@ -2,11 +2,12 @@
 
 import { dev, newOwner } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { RunnableLambda } from "@langchain/core/runnables";
 import { interrupt } from "@langchain/langgraph";
 import { StaleEpochError } from "@lanternway/lethe";
@@ -46,6 +47,30 @@ for (const order of ["guard theirs", "theirs guard", "ours guard", "guard ours",
     });
     await (order.includes("theirs") ? assert.rejects(job, StaleEpochError) : job);
     assert.equal((await said(trip(owner))).includes("queued"), !order.includes("theirs"));
+  });
+}
+
+for (const isDuring of [true, false]) {
+  test(`a handed guard knows whether a delete came before its run's first read, or its start: ${isDuring}`, async () => {
+    const owner = newOwner();
+    const erase = [
+      "erase",
+      "--all",
+      `--endpoint=${endpoint}`,
+      `--owner=${owner}`,
+      '--namespace=["checkpoints","{owner}/trip"]',
+    ];
+    const deleteElsewhere = () => promisify(execFile)("lethe", erase);
+    await graph.invoke(say("secret"), trip(owner));
+    if (!isDuring) await deleteElsewhere();
+    async function request() {
+      if (isDuring) await deleteElsewhere();
+      return store.guardFor(owner);
+    }
+    const guard = await RunnableLambda.from(request).invoke(0);
+    const job = store.resume(guard, () => graph.invoke(say("queued"), trip(owner)));
+    await (isDuring ? assert.rejects(job, StaleEpochError) : job);
+    assert.equal((await said(trip(owner))).includes("queued"), !isDuring);
   });
 }
 

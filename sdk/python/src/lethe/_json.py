@@ -72,3 +72,8 @@ def encode(body: Json) -> bytes:
     if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
         raise BodyTooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
     return data
+
+
+def escaped(value: Any) -> bytes:
+    """Writes half a surrogate pair as its escape."""
+    return _ENCODER.encode(value).encode(errors="backslashreplace")

@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from contextvars import ContextVar
 from itertools import takewhile
 from typing import Any
 
@@ -18,14 +17,12 @@ from agents.memory.session import _CompactionSnapshot
 
 from ._errors import ConflictError, LetheError, OutcomeUnknownError, StaleEpochError, TooLargeError
 from ._json import Json, encode
+from ._openai_callers import decryption, is_replacing
 from ._user.handles import AsyncThread, Thread
 from ._user.layout import Message
 from ._user.log import Head, View
 
 __all__ = ["LetheSession"]
-
-_compacting: ContextVar["LetheSession | None"] = ContextVar("lethe_compacting", default=None)
-"""The session whose next add_items brings a summary."""
 
 
 class LetheSession(SessionABC):
@@ -42,6 +39,7 @@ class LetheSession(SessionABC):
         self._log, self._thread = thread._log, AsyncThread(thread._log)
         self._heads: deque[Head] = deque(maxlen=2)  # as the last two calls of get_items saw them
         self._calls: set[str] = set()  # the ids of the tool calls that the handle holds
+        self._owes_clear = False  # a compaction has asked for one, which goes into the batch of its summary
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         limit = resolve_session_limit(limit, self.session_settings)
@@ -54,19 +52,24 @@ class LetheSession(SessionABC):
     # As in the SDK's own sessions, a cancelled write is settled first, so the runner can read what became of it.
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        if _compacting.get() is self:
-            _compacting.set(None)
+        replaces = self._owes_clear and is_replacing()
+        self._owes_clear &= not replaces
+        decrypt = decryption() or (lambda item: item)
+        plain = [decrypt(item) for item in items]
+        if replaces:
             await await_session_mutation(self._replace_all(items))
         else:
-            await self._require_calls_of(items)
+            await self._require_calls_of(plain, decrypt)
             await await_session_mutation(self._add(items))
-        self._calls |= _calls_in(items)
+        self._calls |= _calls_in(plain)
 
     async def pop_item(self) -> TResponseInputItem | None:
         return await self._pop_item_with_validation()
 
     async def clear_session(self) -> None:
-        await await_session_mutation(self._thread.clear())
+        self._owes_clear = is_replacing()
+        if not self._owes_clear:
+            await await_session_mutation(self._thread.clear())
 
     # The SDK looks for these by name. Without them it would erase first, and check or save afterwards.
 
@@ -102,14 +105,9 @@ class LetheSession(SessionABC):
         return _CompactionSnapshot([each.content for each in window], len(view.messages) < limit, replace_suffix)
 
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
-        """Serves a compaction that has no snapshot. False makes the SDK clear the session, and then add."""
-        if self._overrides("clear_session"):
-            return False
-        token = _compacting.set(self)
-        try:
-            await self.add_items(items)  # so that a subclass sees them, and may change them
-        finally:
-            _compacting.reset(token)
+        """Serves a compaction that has no snapshot, through the calls that a subclass may have changed."""
+        await self.clear_session()
+        await self.add_items(items)
         return True
 
     def _overrides(self, *calls: str) -> bool:
@@ -130,11 +128,12 @@ class LetheSession(SessionABC):
     async def _replace(self, head: Head, old: list[Message], items: list[TResponseInputItem]) -> bool:
         return await await_session_mutation(self._log.work.arun(self._log.replace(head, old, items), writes=True))
 
-    async def _require_calls_of(self, items: list[TResponseInputItem]) -> None:
+    async def _require_calls_of(self, items: list[TResponseInputItem], decrypt: Callable[[Any], Any]) -> None:
         """A turn that waited for approval goes on under a new handle. Only its call shows that it was not erased."""
         answered = _calls_in(filter(_is_answer, items)) - _calls_in(each for each in items if not _is_answer(each))
         if not answered <= self._calls:
-            await self._read(None)
+            view = await self._read(None)
+            self._calls |= _calls_in(decrypt(each.content) for each in view.messages)
         if not answered <= self._calls:
             raise StaleEpochError(
                 "the session lacks the call that a tool's output answers, so its turn may have been erased; "

@@ -37,6 +37,14 @@ export class Start {
   }
 }
 
+/** A run's start, as another process can use it. */
+export interface Began {
+  /** In seconds, on the wall clock. */
+  at: number;
+  /** One that the owner had surely reached by then. */
+  epoch: number;
+}
+
 /** What a run knows of one owner. */
 export class Notes {
   /** A read has shown that the owner was not erased since the run began. */
@@ -53,6 +61,8 @@ export class Notes {
   readonly sources = new Map<number, t.Seen["ancestors"]>();
   /** The epoch of the earliest guard that it has resumed. */
   handedAt = Infinity;
+  /** The earliest start of the runs that gave those guards. */
+  handedBegan: Began = { at: Infinity, epoch: Infinity };
 
   constructor(
     readonly ownerId: string,

@@ -1,10 +1,10 @@
-// A run's guard as JSON, for a worker that no context reaches. It has the form of the HTTP API's guard.
+// A run's guard as JSON, for a worker that no context reaches. It extends the HTTP API's guard.
 
 import type { Lethe } from "../client.js";
 import { InvalidRequestError } from "../errors.js";
 import type * as t from "../types.js";
 import { Sender } from "../guard/sender.js";
-import { Notes, type Run } from "../guard/notes.js";
+import { type Began, Notes, type Run } from "../guard/notes.js";
 
 interface Handed {
   owner_id: string;
@@ -12,31 +12,38 @@ interface Handed {
   era?: number;
   reads: t.Seen[];
   deletes: t.Dated[];
+  /** An earlier release gives none. */
+  began?: Began;
 }
 
-/** The owner's epoch dates the run's start, so the worker needs no clock. */
+const earliest = (a: Began, b = a): Began => ({ at: Math.min(a.at, b.at), epoch: Math.min(a.epoch, b.epoch) });
+
+/** The owner's epoch dates the run's first read. A worker needs a clock only for a thread's delete before that. */
 export async function handOver(client: Lethe, run: Run, owner: string): Promise<string> {
   const guard = run.through(client);
   const notes = await new Sender(client, guard, owner).notes(guard, { namespace: [], key: "-" });
+  const own = { at: (Date.now() - run.start.age.ms) / 1000, epoch: run.start.epochOf(notes.ownerId) };
   const handed: Handed = {
     owner_id: notes.ownerId,
     epoch: notes.since(),
     era: notes.era,
     reads: notes.allReads(),
     deletes: [...notes.deletes.values()],
+    began: earliest(own, notes.handedBegan),
   };
   return JSON.stringify(handed);
 }
 
 /** Adds a guard to what the run knows. A run that is not new may have begun before the guard did. */
 export function takeOver(run: Run, text: string, isNew: boolean): void {
-  const { owner_id: ownerId, epoch, era = 0, reads, deletes } = parse(text);
+  const { owner_id: ownerId, epoch, era = 0, reads, deletes, began } = parse(text);
   const notes = run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, run);
   run.byId.set(ownerId, notes);
   notes.unerased ||= isNew;
   notes.epoch = Math.min(notes.epoch, epoch);
   notes.era = Math.min(notes.era, era);
   notes.handedAt = Math.min(notes.handedAt, epoch);
+  notes.handedBegan = earliest(notes.handedBegan, began);
   for (const read of reads) notes.reads.set(JSON.stringify(read), read);
   for (const deleted of deletes) notes.deletes.set(deleted.epoch, deleted);
 }

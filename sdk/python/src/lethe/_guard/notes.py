@@ -58,6 +58,13 @@ class Start:
         return max((each.epoch for each in self.erases if each.owner_id == owner_id), default=0)
 
 
+class Began(NamedTuple):
+    """A run's start, as another process can use it."""
+
+    at: float  # on the wall clock
+    epoch: int  # one that the owner had surely reached by then
+
+
 @dataclass(slots=True)
 class Notes:
     """What a run knows of one owner."""
@@ -74,6 +81,7 @@ class Notes:
     cleared: dict[Read, int] = field(default_factory=dict)  # an epoch up to which no other has erased a read's item
     sources: dict[int, tuple[Name, ...]] = field(default_factory=dict)  # of the hits that it has deleted, by revision
     handed_at: int | None = None  # the epoch of the earliest guard that it has resumed
+    handed_began: Began | None = None  # and the earliest start of the runs that gave those guards
     deletes: set[Delete] = field(default_factory=set)  # all of the run's, or the shard would take one for another's
     lock: threading.Lock = field(default_factory=threading.Lock)
 

@@ -137,9 +137,13 @@ class Work:
             yield from self._look((namespace, "-"))
             yield from self.vouch()
         erased = yield from _calls.erase_namespace(self.client, self.owner, namespace)
+        self.excuse(erased, namespace)
+        return erased
+
+    def excuse(self, erased: Erased, namespace: Labels) -> None:
+        """Counts the erase of a namespace as its own."""
         self._held.erased(erased.epoch, namespace)
         self._guard.forget(self.owner, namespace)
-        return erased
 
     def _with_lifetime(self, op: Operation) -> Operation:
         if not isinstance(op, Put) or op.ttl is not None or op.expires_at or op.keep_until_erased:

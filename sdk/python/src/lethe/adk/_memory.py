@@ -91,7 +91,7 @@ class LetheMemoryService(BaseMemoryService):
         if not query.strip():
             return SearchMemoryResponse()
         work = self._work(app_name, user_id)
-        search = Search(_memories(app_name), query=query[:QUERY_CHARACTERS])  # it may be a user's whole message
+        search = Search(_memories(app_name), query=_whole(query[:QUERY_CHARACTERS]))  # it may be a user's whole message
         [page] = await work.arun(work.batch([search]), writes=False)
         for visit in self._callers_beside(work, app_name, user_id):
             with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
@@ -213,9 +213,15 @@ def _memories(app_name: str) -> Labels:
     return *_state.root(app_name), "memories"
 
 
+def _whole(text: str) -> str:
+    """Replaces the halves of surrogate pairs, which a session keeps but no search can."""
+    return text.encode(errors="replace").decode()
+
+
 def _entry_of(event: Event, metadata: Json) -> MemoryEntry | None:
     content = event.content or types.Content()
     parts = [part for part in content.parts or () if not part.thought and not part.inline_data]
+    parts = [part.model_copy(update={"text": _whole(part.text)}) if part.text else part for part in parts]
     if not (text := " ".join(part.text for part in parts if part.text)):
         return None
     if sum(len(part.model_dump_json(exclude_none=True)) for part in parts) > _MOST_CHARACTERS:

@@ -4,6 +4,7 @@ import string
 import time
 import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 
@@ -34,7 +35,19 @@ from .._user.reading import Snapshot, Wanted, read_whole
 from .._user.work import Work, lifetime_of
 from . import _state
 from ._deadline import UserDeadline
-from ._visits import Visit, as_stale, current, keys_in, mark, marker_of, note_append, stale, times_in
+from ._visits import (
+    Visit,
+    as_stale,
+    is_known,
+    keys_in,
+    mark,
+    marker_of,
+    note_append,
+    note_read,
+    possible_readers,
+    stale,
+    times_in,
+)
 
 _APP_USER = "adk-app:"  # before an app's name, it stands in for the user whose owner has the app's state
 
@@ -76,7 +89,7 @@ class LetheSessionService(BaseSessionService):
             await visit.log.work.arun(_save(visit, session, [], delta, now), writes=True)
         except RevisionMismatchError:
             raise exists from None
-        current.set(visit)
+        note_read(visit)
         await self._save_app_state(app_name, delta)
         return session
 
@@ -84,8 +97,9 @@ class LetheSessionService(BaseSessionService):
         self, *, app_name: str, user_id: str, session_id: str, config: GetSessionConfig | None = None
     ) -> Session | None:
         visit = self._visit(app_name, user_id, session_id.strip() or " ")  # no session has a blank id
-        current.set(visit)
-        return await self._read(visit, user_id, config or GetSessionConfig())
+        turns = self._turns_beside(visit, user_id)
+        note_read(visit)
+        return await self._read(visit, user_id, config or GetSessionConfig(), turns)
 
     async def list_sessions(self, *, app_name: str, user_id: str | None = None) -> ListSessionsResponse:
         if user_id is None:
@@ -109,7 +123,12 @@ class LetheSessionService(BaseSessionService):
         )
 
     async def delete_session(self, *, app_name: str, user_id: str, session_id: str) -> None:
-        await self._client._arun(self._visit(app_name, user_id, session_id.strip() or " ").log.clear())
+        visit = self._visit(app_name, user_id, session_id.strip() or " ")
+        turns = [turn for turn in self._turns_beside(visit, user_id) if is_known(turn)]
+        erased = await self._client._arun(visit.log.clear())
+        for turn in turns:  # one may delete a session that it has looked at, and go on
+            if visit.log.id in turn.looked_at:
+                turn.log.work.excuse(erased, visit.log.namespace)
 
     async def get_user_state(self, *, app_name: str, user_id: str) -> dict[str, Any]:
         state = await self._client._arun(_state.read_shared(self._client, self._owner(app_name, user_id), app_name))
@@ -144,7 +163,15 @@ class LetheSessionService(BaseSessionService):
         await self._save_app_state(session.app_name, _delta_of(stored))
         visit.unfinished -= ids
 
-    async def _read(self, visit: Visit, user_id: str, config: GetSessionConfig) -> Session | None:
+    def _turns_beside(self, visit: Visit, user_id: str) -> list[Visit]:
+        """Gives those of the user's other sessions that may be making this call."""
+        turns = possible_readers(lambda turn: self._is_for(turn, visit.app_name, user_id))
+        return [turn for turn in turns if turn.log.id != visit.log.id]
+
+    async def _read(
+        self, visit: Visit, user_id: str, config: GetSessionConfig, turns: Sequence[Visit] = ()
+    ) -> Session | None:
+        """The turns hold what it reads, too."""
         since, limit, log = config.after_timestamp, config.num_recent_events, visit.log
         app_state = await self._app_state(visit.app_name)
 
@@ -152,6 +179,10 @@ class LetheSessionService(BaseSessionService):
             if not (head := view.found.memory):
                 return None
             visit.user_deadline.see(view.others)
+            for turn in turns:
+                turn.looked_at.add(log.id)
+                with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
+                    log.hold_for(turn.log.work, view)
             visit.created, visit.keys = times_in(head).created, keys_in(view)
             session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head)
             events = [each.content for each in view.messages if since is None or each.content["timestamp"] >= since]

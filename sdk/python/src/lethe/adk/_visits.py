@@ -59,14 +59,20 @@ class Visit:
     unfinished: set[str] = field(default_factory=set)  # the events that are saved, but perhaps not their "app:" state
     began: float = field(default_factory=elapsed)
     appended_at: float | None = None
-    home: "ref[asyncio.Task[Any]] | None" = field(default_factory=_this_task)  # None once another task has appended
+    home: "ref[asyncio.Task[Any]] | None" = field(
+        default_factory=_this_task
+    )  # None once an unrelated task has appended
+    reader: "ref[asyncio.Task[Any]] | None" = field(default_factory=_this_task)
+    is_displaced: bool = False  # a context that had made no append to it has turned to another session
+    spawner: "Visit | None" = None  # the turn that started the reader's task; it counts until this one is a turn
+    looked_at: set[str] = field(default_factory=set)  # the other sessions that its turn may have read
 
     def has_kept_its_context(self) -> bool:
-        """One task has read it, has made all its appends, and still runs. So its calls know of it."""
-        return bool(self.home and self.appended_at) and not self.has_ended()
+        """The task that has read it still runs, and only it and its children have appended. So its calls know it."""
+        return bool(self.home and self.appended_at) and not (self.is_displaced or self.has_ended())
 
     def has_ended(self) -> bool:
-        """False if that is unknown, since several tasks have appended."""
+        """False if that is unknown, since an unrelated task has appended."""
         return self.home is not None and ((task := self.home()) is None or task.done())
 
 
@@ -84,13 +90,30 @@ _present: WeakValueDictionary[Visit, _Presence] = WeakValueDictionary()
 _present_lock = threading.Lock()
 
 
+def note_read(visit: Visit) -> None:
+    """A task that a turn has started still has what that turn knew, though it reads a session anew."""
+    if (last := current.get()) and last.appended_at is None:
+        visit.spawner = last.spawner
+    elif last and last.reader != visit.reader:
+        visit.spawner = last
+    _turn_to(visit)
+
+
 def note_append(visit: Visit) -> None:
-    visit.appended_at = elapsed()
-    if visit.home != _this_task():
+    visit.appended_at, visit.spawner = elapsed(), None
+    if visit.home == _this_task():
+        visit.is_displaced = False
+    elif not is_known(visit):
         visit.home = None
-    current.set(visit)
+    _turn_to(visit)
     others = [each for each in _turns.get() if _session_of(each) != _session_of(visit)]  # it has overtaken the rest
     _turns.set((*others, visit)[-_MOST_TURNS:])
+
+
+def _turn_to(visit: Visit) -> None:
+    if (last := current.get()) and last is not visit and last not in _turns.get():
+        last.is_displaced = True
+    current.set(visit)
 
 
 def _session_of(visit: Visit) -> object:
@@ -109,7 +132,21 @@ def possible_callers(is_of_user: Callable[[Visit], bool]) -> list[Visit]:
     later = [each for each in under_way if each not in known and each.began > known_until and is_of_user(each)]
     if any(each.appended_at and not each.has_ended() for each in own):  # or else it may be a worker of all turns
         later = [each for each in later if not each.has_kept_its_context()]
+    spawner = (last := current.get()) and last.spawner
+    if spawner and spawner not in own and is_of_user(spawner) and (spawner.appended_at or 0) > recent:
+        own.append(spawner)
     return own + later
+
+
+def possible_readers(is_of_user: Callable[[Visit], bool]) -> list[Visit]:
+    """Gives the turns that may be reading a session. Most reads begin a request, so it spares all that it can."""
+    turns = (each for each in possible_callers(is_of_user) if each.appended_at)
+    return [each for each in turns if is_known(each) or not each.has_kept_its_context()]
+
+
+def is_known(visit: Visit) -> bool:
+    """Tells whether this task, or the one that started it, has taken part in it."""
+    return visit in _turns.get() or visit is current.get()
 
 
 class _Marker(str):

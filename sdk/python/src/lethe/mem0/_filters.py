@@ -38,18 +38,22 @@ def all_of(conditions: Sequence[Json]) -> Json:
     return {"$not": {"$or": [{"$not": each} for each in conditions]}}  # an object can name a field only once
 
 
-def bounded_fields(filters: Mapping[str, Any]) -> Iterator[str]:
+def untranslatable(filters: Mapping[str, Any]) -> Iterator[tuple[Json, str]]:
+    """mem0 holds a test against each item of a list. Gives filters for the records where that matters, and advice."""
     for field, wanted in filters.items():
         if field in _JOINS:
             for each in wanted:
-                yield from bounded_fields(each)
-        elif field.startswith("$"):  # a time of the record itself
+                yield from untranslatable(each)
+        elif field.startswith("$") or not isinstance(wanted, Mapping):  # the former is a time of the record itself
             continue
-        elif isinstance(wanted, Mapping) and any(operator in _BOUNDS for operator in wanted):
-            yield field
+        elif any(operator in _BOUNDS for operator in wanted):
+            yield _has_list_in(field), f'a bound needs single values, and {field!r} has a list or an object; use "in"'
+        elif excluded := [*wanted.get("nin", ()), *(wanted[each] for each in wanted.keys() & {"ne"})]:
+            advice = f'"ne" and "nin" need single values, and {field!r} has that one in a list; use "NOT" around "in"'
+            yield all_of([_has_list_in(field), {field: {"$in": excluded}}]), advice
 
 
-def has_list_in(field: str) -> Json:
+def _has_list_in(field: str) -> Json:
     """No filter asks for a type. So this matches what is no string, number, boolean or null, and an object too."""
     plain = [{"$gte": ""}, {"$gte": -sys.float_info.max}, *({"$eq": each} for each in (True, False, None))]
     return {field: {"$exists": True}, "$not": {"$or": [{field: test} for test in plain]}}

@@ -1,29 +1,49 @@
 """Whose a record of mem0 is, and the erase of all that was saved under some ids.
 
-A user_id that is not the owner's name marks its records as a guest's. All the others are the owner's, whatever
-user_id they have, since a re-key changes the name and not the values.
+Each record says whether its user_id was the owner's name, or a guest's. The owner's stay the owner's whatever
+user_id they have, since a re-key changes the name and not the values. Records of earlier releases do not say, so
+Lethe is asked whether their user_id is another name of the owner.
+
+A memory is derived from an anchor for each way to delete it. What a program derives from the memory then has those
+among its ancestors, and goes with their erase even after the memory has expired.
 """
 
+import hashlib
+import json
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from dataclasses import replace
+from itertools import combinations
 from typing import Any
 
 from mem0.memory.main import _build_session_scope
 
 from .. import _calls
-from .._errors import ConflictError, LetheError, RevisionMismatchError, StaleEpochError
-from .._guard.notes import Labels
+from .._errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidRequestError,
+    LetheError,
+    NameRetiredError,
+    RevisionMismatchError,
+    StaleEpochError,
+    TooLargeError,
+)
+from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Check, EraseKey, Get, List, Operation, Put
 from .._results import Memory
 from .._user.handles import User
+from .._user.held import Kind
 from .._user.log import race
 from .._user.reading import MOST, Wanted, read_whole
+from ._filters import all_of
 
 _GUEST = "lethe:guest"
 _NOTICE = "-erasing"  # keeps other user_ids from saving, between the look for them and the erase of the collection
 _NOTICE_SECONDS = 60
+_ANCHOR_SECONDS = 0.001  # a source must be live only within the batch
 _MOST_PASSES = 50
 _OF_USERS = "memories", "entities", "messages"
 
@@ -34,30 +54,82 @@ class Scope:
     def __init__(self, user: User, root: Labels, user_id: str) -> None:
         self.user, self.root, self.user_id = user, root, user_id
         self._is_guest = user_id != user.owner
+        self._is_owners_name = {user_id: True}  # by the user_ids that it has met in records of earlier releases
 
     def has(self, value: Json) -> bool:
-        return value.get("user_id") == self.user_id or not (self._is_guest or _GUEST in value)
+        user_id = value.get("user_id")
+        if user_id == self.user_id or self._is_guest:
+            return user_id == self.user_id
+        if _GUEST in value:
+            return not value[_GUEST]
+        if not isinstance(user_id, str):
+            return True
+        if user_id not in self._is_owners_name:
+            self._is_owners_name[user_id] = self._names_the_owner(user_id)
+        return self._is_owners_name[user_id]
+
+    def _names_the_owner(self, name: str) -> bool:
+        work, nothing = self.user._work, List((*self.root, _NOTICE), limit=1)
+        try:
+            theirs = work.run(_calls.single(work.client, name, nothing), writes=False)
+        except NameRetiredError as refusal:
+            return str(refusal).endswith("; use " + json.dumps(work.owner, ensure_ascii=False))
+        except (ForbiddenError, InvalidRequestError, TooLargeError):
+            return False
+        [ours] = self._ask(nothing)
+        return bool(theirs.owner_id == ours.owner_id)
 
     def filter(self, *, at_floor_6: bool = False) -> Json:
-        """Floor 6 has no "$or". The owner then misses what it has saved as a guest, under another name."""
-        by_id, unmarked = {"user_id": self.user_id}, {_GUEST: {"$ne": True}}
-        if self._is_guest:
+        """Selects all that it has, and those records of earlier releases whose user_id it has yet to meet.
+
+        Floor 6 has no "$or". The owner then misses what it has saved as a guest, under another name, or else,
+        beside guests of earlier releases, all that it has saved under another name.
+        """
+        by_id, no_guests = {"user_id": self.user_id}, {_GUEST: {"$ne": True}}
+        strangers = [name for name, is_owners in self._is_owners_name.items() if not is_owners]
+        if self._is_guest or (at_floor_6 and strangers):
             return by_id
-        return unmarked if at_floor_6 else {"$or": [by_id, unmarked]}
+        if at_floor_6:
+            return no_guests
+        if not strangers:
+            return {"$or": [by_id, no_guests]}
+        return {"$or": [by_id, {_GUEST: False}, no_guests | {"user_id": {"$nin": strangers}}]}
+
+    def has_any(self, namespace: Labels, where: Json) -> bool:
+        [page] = self._ask(List(namespace, filter=all_of([self.filter(), where]), limit=1))
+        return bool(page.memories)
 
     def as_read(self, value: Json) -> Json:
         return {name: part for name, part in value.items() if name != _GUEST} | {"user_id": self.user_id}
 
     def as_stored(self, value: Json) -> Json:
-        return self.as_read(value) | ({_GUEST: True} if self._is_guest else {})
+        return self.as_read(value) | {_GUEST: self._is_guest}
 
-    def save_new(self, puts: Sequence[Put]) -> None:
+    def save_memories(self, puts: Sequence[Put]) -> None:
+        """A delete by their ids erases them by their keys too, so the handle need not watch their sources."""
+        derived = [replace(put, derived_from=self._anchors_of(put.value)) for put in puts]
+        anchors = dict.fromkeys(name for put in derived for name in put.derived_from)
+        self.save_new(
+            [*(Put(*name, {}, ttl=_ANCHOR_SECONDS, index=False) for name in anchors), *derived], Kind.SOURCELESS
+        )
+
+    def _anchors_of(self, value: Json) -> list[Name]:
+        ids = sorted(_ids_in(value | {"user_id": None}))
+        choices = (some for number in range(len(ids) + 1) for some in combinations(ids, number))
+        return [self._anchor(some, is_guest=self._is_guest) for some in choices]
+
+    def _anchor(self, ids: Iterable[str], *, is_guest: bool) -> Name:
+        """It is a hash, since an ancestor's name lasts as long as what was derived from it."""
+        scope = json.dumps([self.user_id if is_guest else None, *sorted(ids)])
+        return (*self.root, "scopes"), hashlib.sha256(scope.encode()).hexdigest()[:32]
+
+    def save_new(self, puts: Sequence[Put], kind: Kind = Kind.PLAIN) -> None:
         """Waits while another user_id, who has found itself alone, erases the collection."""
-        revision = 0
+        revision, work = 0, self.user._work
         for rest in race():
             time.sleep(rest)
             with suppress(RevisionMismatchError):
-                self.user.batch([Check(self.root, _NOTICE, if_revision=revision), *puts])
+                work.run(work.batch([Check(self.root, _NOTICE, if_revision=revision), *puts], kind=kind), writes=True)
                 return
             [found] = self._ask(Get(self.root, _NOTICE))
             revision = found.memory.revision if found and found.memory.value == self.user_id else 0
@@ -86,15 +158,22 @@ class Scope:
         return True
 
     def _is_shared(self) -> bool:
-        of_others: Json = {"user_id": {"$ne": self.user_id}} | ({} if self._is_guest else {_GUEST: True})
-        pages = self._ask(*(List((*self.root, kind), filter=of_others, limit=1) for kind in _OF_USERS))
-        return any(page.memories or page.cursor for page in pages)
+        """A record of an earlier release may be the owner's from before a re-key. A delete by keys takes that too."""
+        of_others: Json = {"user_id": {"$ne": self.user_id}} | ({} if self._is_guest else {_GUEST: {"$ne": False}})
+        of_guests = of_others if self._is_guest else of_others | {_GUEST: True}  # such a message has no user_id
+        filters = zip(_OF_USERS, (of_others, of_others, of_guests), strict=True)
+        lists = (List((*self.root, kind), filter=where, limit=1) for kind, where in filters)
+        return any(page.memories or page.cursor for page in self._ask(*lists))
 
     def _erase_keys(self, ids: Json) -> None:
         """An add may draw a memory from those that are about to go, so this ends only once it finds none."""
+        # The owner may have saved as a guest, while it had another name.
+        anchors = {self._anchor(_ids_in(ids), is_guest=is_guest) for is_guest in (self._is_guest, True)}
         for _ in range(_MOST_PASSES):
-            if not (erases := [EraseKey(each.namespace, each.key) for each in self._records(ids)]):
+            names = [*((each.namespace, each.key) for each in self._records(ids)), *anchors]
+            if not (erases := [EraseKey(*name) for name in names]):
                 return
+            anchors.clear()
             for at in range(0, len(erases), MOST):
                 self.user.batch(erases[at : at + MOST])
         raise ConflictError("others kept adding memories, so the latest of those are left; delete again")
@@ -112,7 +191,10 @@ class Scope:
 
     def _has_message(self, message: Memory) -> bool:
         """Those of earlier releases have their user_id only in their namespace."""
-        return self.has(message.value) or _ids_in({"user_id": self.user_id}) <= _parts(message.namespace[-1])
+        if "user_id" in message.value:
+            return self.has(message.value)
+        names = (name for name, is_owners in self._is_owners_name.items() if is_owners)
+        return any(_ids_in({"user_id": name}) <= _parts(message.namespace[-1]) for name in names)
 
     # The handle holds nothing of what these two read.
 

@@ -7,26 +7,26 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from typing import Any, TypeVar
+from typing import Any
 
 from mem0.memory.main import _payload_is_expired
 from pydantic_core import to_jsonable_python
 
-from .. import _calls
 from .._errors import InvalidRequestError, NeedsFloorError, NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
-from .._results import Memory, Page
+from .._results import Memory
 from .._user.handles import User
 from .._user.reading import ALL, MOST, QUERY_CHARACTERS, Wanted, read_whole
-from ._filters import all_of, bounded_fields, filter_of, has_list_in
+from ._filters import all_of, filter_of, untranslatable
 from ._scopes import Scope
 
-T = TypeVar("T")
 Filters = Mapping[str, Any] | None
+Readings = Sequence[Iterable[Memory]]
 
 _MOST_SOURCES = 256  # of a record
+_MESSAGES_AT_ONCE = 5  # a request may trace 8,192 sources and ancestors, and a memory has up to four
 _TEXTS = ("data", "text_lemmatized")  # the other fields are ids, times and the metadata
 _MOST_CHARACTERS = 100_000  # of a message, so that it fits in a record; the model sees only its beginning
 
@@ -87,7 +87,10 @@ class Vectors:
             Put(self.namespace, id, self._stored(payload), embedding=vector, derived_from=self._sources(payload))
             for id, payload, vector in zip(ids, payloads, vectors, strict=True)
         ]
-        self._scope.save_new(puts)
+        if self._memories:
+            self._scope.save_new(puts)
+        else:
+            self._scope.save_memories(puts)
         self.recent.inserted += ((self.namespace, id) for id in ids)
 
     def update(self, vector_id: str, vector: Any = None, payload: Json | None = None) -> None:
@@ -105,11 +108,11 @@ class Vectors:
         return self._rows([memory])[0] if memory else None
 
     def list(self, filters: Filters = None, top_k: int | None = None) -> builtins.list[builtins.list[Row]]:
-        def read(where: Json) -> builtins.list[Memory]:
+        def read(where: Json) -> Readings:
             wanted = Wanted(List(self.namespace, filter=where), ALL if top_k is None else top_k, _is_shown)
-            return read_all(self._user, wanted) if top_k != 0 else []
+            return [read_all(self._user, wanted) if top_k != 0 else []]
 
-        return [self._rows(self._filtered(filters, read))]
+        return [self._rows(each) for each in self._filtered(filters, read)]
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         memories = self._best(Search(self.namespace, embedding=vectors), top_k, filters)
@@ -148,7 +151,7 @@ class Vectors:
                 return memories[:top_k]
             number = min(4 * number, top_k)
 
-    def _pages(self, searches: Sequence[Search], filters: Filters) -> builtins.list[Page]:
+    def _pages(self, searches: Sequence[Search], filters: Filters) -> Readings:
         return self._filtered(filters, lambda where: self._user.batch(replace(each, filter=where) for each in searches))
 
     def _rows(self, memories: Iterable[Memory]) -> builtins.list[Row]:
@@ -161,23 +164,22 @@ class Vectors:
         memory = self._user.get(self.namespace, id, with_embeddings=with_embeddings).memory
         return memory if memory and self._scope.has(memory.value) else None
 
-    def _filtered(self, filters: Filters, read: Callable[[Json], T]) -> T:
+    def _filtered(self, filters: Filters, read: Callable[[Json], Readings]) -> Readings:
         """An owner, such as an account, may have the memories of several user_ids."""
         rest = dict(filters or {})
         self.check(rest.pop("user_id", self._scope.user_id))
-        for field in {*bounded_fields(rest)}:
-            self._refuse_lists(field)
-        try:
-            return read(all_of([self._scope.filter(), filter_of(rest)]))
-        except NeedsFloorError:
-            return read(all_of([self._scope.filter(at_floor_6=True), filter_of(rest)]))
-
-    def _refuse_lists(self, field: str) -> None:
-        """mem0 holds a bound against each item of a list, which no filter here can."""
-        work = self._user._work
-        op = List(self.namespace, filter=all_of([self._scope.filter(), has_list_in(field)]), limit=1)
-        if work.run(_calls.single(work.client, work.owner, op), writes=False):
-            raise InvalidRequestError(f'a bound needs single values, and {field!r} has a list or an object; use "in"')
+        for where, advice in untranslatable(rest):
+            if self._scope.has_any(self.namespace, where):
+                raise InvalidRequestError(advice)
+        while True:
+            own = self._scope.filter()
+            try:
+                readings = read(all_of([own, filter_of(rest)]))
+            except NeedsFloorError:
+                readings = read(all_of([self._scope.filter(at_floor_6=True), filter_of(rest)]))
+            kept = [[memory for memory in each if self._scope.has(memory.value)] for each in readings]
+            if self._scope.filter() == own:  # or else it has met another user_id, whose memories took up room
+                return kept
 
     def check(self, user_id: object) -> None:
         """Another user's memory would lie where their erase does not reach."""
@@ -228,9 +230,10 @@ class History:
         place, now = (*self._root, "messages", session_scope), datetime.now(UTC).isoformat()
         kept = [{name: _cut(each.get(name)) for name in ("role", "content", "name")} for each in messages[-10:]]
         values = [self._scope.as_stored(each | {"created_at": now}) for each in kept]
-        if puts := [Put(place, str(uuid.uuid4()), value, index=False, derived_from=sources) for value in values]:
-            with suppress(NotFoundError):  # a source has just expired, and they are only context for the next add
-                self._scope.save_new(puts)
+        puts = [Put(place, str(uuid.uuid4()), value, index=False, derived_from=sources) for value in values]
+        with suppress(NotFoundError):  # a source has just expired, and they are only context for the next add
+            for at in range(0, len(puts), _MESSAGES_AT_ONCE):
+                self._scope.save_new(puts[at : at + _MESSAGES_AT_ONCE])
 
     def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
         """Each add that saves messages begins here."""

@@ -2,12 +2,12 @@
 
 import { Buffer } from "node:buffer";
 import { deflateSync, inflateSync } from "node:zlib";
-import type { SerializerProtocol } from "@langchain/langgraph-checkpoint";
+import { isDeltaSnapshot, type SerializerProtocol } from "@langchain/langgraph-checkpoint";
 import { Encoder } from "@msgpack/msgpack";
 import { hasRoundedInteger, LongIntegers } from "./integers.js";
 import * as messages from "./messages.js";
 import { decode } from "./msgpack.js";
-import { PYTHON_TYPES } from "./python.js";
+import { packSnapshot, PYTHON_TYPES } from "./python.js";
 
 /** An object as a serializer has written it. */
 export type Typed = [type: string, data: Uint8Array];
@@ -45,6 +45,8 @@ export class Codec {
   }
 
   async dump(value: unknown): Promise<Typed> {
+    const packed = this.isStock && isDeltaSnapshot(value) && packSnapshot(value, this.integers);
+    if (packed) return ["msgpack", packed];
     const [type, data] = await this.serde.dumpsTyped(value);
     if (isNothing(type, data) && value !== undefined) return this.dump(undefined);
     // Bytes are their own serialization, and may yet change.

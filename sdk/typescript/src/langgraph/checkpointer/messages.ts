@@ -28,13 +28,20 @@ const MAX_DEPTH = 30; // which also ends a cycle
 
 export function dump(value: unknown): string | undefined {
   const kind = BY_CLASS.get((value as object | null | undefined)?.constructor);
-  if (!kind) return undefined;
-  const fields: Record<string, unknown> = {};
-  for (const name in (value as BaseMessage).lc_kwargs) {
-    fields[name] = (value as Record<string, unknown>)[name];
-    if (!kind.fields.has(name) || !(fields[name] === undefined || isPlain(fields[name], 0))) return undefined;
-  }
+  const fields = kind && plainFieldsOf(value as BaseMessage);
+  if (!fields) return undefined;
+  for (const name in fields) if (!kind.fields.has(name)) return undefined;
   return `${kind.opening}${JSON.stringify(fields)}}`;
+}
+
+/** Gives those that the message was made with, unless JSON cannot hold them as they are. */
+export function plainFieldsOf(message: BaseMessage): Record<string, unknown> | undefined {
+  const fields: Record<string, unknown> = {};
+  for (const name in message.lc_kwargs) {
+    fields[name] = Reflect.get(message, name);
+    if (fields[name] !== undefined && !isPlain(fields[name], 0)) return undefined;
+  }
+  return fields;
 }
 
 function isPlain(value: unknown, depth: number): boolean {

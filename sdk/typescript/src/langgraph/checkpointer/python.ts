@@ -1,17 +1,22 @@
-// Reads the objects that the serializer of Python's LangGraph has written.
+// Reads the objects that the serializer of Python's LangGraph has written, and writes snapshots that have some.
 
 import { Buffer } from "node:buffer";
+import { isDeepStrictEqual } from "node:util";
 import * as messages from "@langchain/core/messages";
 import { DeltaSnapshot } from "@langchain/langgraph-checkpoint";
-import { ExtData, type ExtensionCodecType } from "@msgpack/msgpack";
-import type { LongIntegers } from "./integers.js";
+import { encode, ExtData, type ExtensionCodecType } from "@msgpack/msgpack";
+import { LongIntegers } from "./integers.js";
+import { plainFieldsOf } from "./messages.js";
 import { decode } from "./msgpack.js";
 
-const [NUMPY_ARRAY, DELTA_SNAPSHOT] = [6, 7];
+const [PYDANTIC_MODEL, NUMPY_ARRAY, DELTA_SNAPSHOT] = [5, 6, 7];
 
 type Fields = Record<string, unknown>;
 
 const BYTE_ORDER_MARK = "\ufeff";
+
+/** The bytes that messages were read from. */
+const origins = new WeakMap<messages.BaseMessage, ExtData>();
 
 const extensions = (integers: LongIntegers): ExtensionCodecType<undefined> => ({
   tryToEncode: () => null,
@@ -19,7 +24,9 @@ const extensions = (integers: LongIntegers): ExtensionCodecType<undefined> => ({
     if (code === DELTA_SNAPSHOT) return new DeltaSnapshot(unpack(data, integers));
     if (code >= NUMPY_ARRAY)
       throw new TypeError(`the thread has a Python object of kind ${code}, such as an array of NumPy`);
-    return instance(...(unpack(data, integers) as [string, string, unknown]));
+    const object = instance(...(unpack(data, integers) as [string, string, unknown]));
+    if (messages.BaseMessage.isInstance(object)) origins.set(object, new ExtData(code, data));
+    return object;
   },
 });
 
@@ -71,3 +78,41 @@ export const PYTHON_TYPES = new Map<string, (data: Uint8Array, integers: LongInt
   ["null", () => null],
   ["bytearray", (data) => new Uint8Array(data)],
 ]);
+
+/**
+ * JSON would spoil the sets, bytes and infinities in Python's messages. So a snapshot that has such messages takes
+ * Python's form, in which they keep their bytes. Gives undefined if it has none, or something that has no such form.
+ */
+export function packSnapshot({ value }: DeltaSnapshot, integers: LongIntegers): Uint8Array | undefined {
+  if (!Array.isArray(value) || !value.some((each) => origins.has(each as messages.BaseMessage))) return undefined;
+  const items = value.map((each) => unchanged(each as messages.BaseMessage) ?? asPythons(each, integers));
+  return items.includes(undefined) ? undefined : encode(new ExtData(DELTA_SNAPSHOT, encode(items)));
+}
+
+function unchanged(message: messages.BaseMessage): ExtData | undefined {
+  const origin = origins.get(message);
+  return origin && isDeepStrictEqual(unpack(encode(origin), new LongIntegers()), message) ? origin : undefined;
+}
+
+function asPythons(message: unknown, integers: LongIntegers): ExtData | undefined {
+  if (!messages.BaseMessage.isInstance(message)) return undefined;
+  const [name, fields] = [(message.constructor as typeof messages.BaseMessage).lc_name(), plainFieldsOf(message)];
+  if (!fields || !/^(Human|AI|System|Tool)Message(Chunk)?$/.test(name)) return undefined;
+  const text = JSON.stringify(fields);
+  if (integers.restoredIn(text) !== text) return undefined; // only JSON gets the digits of long integers back
+  const model = [
+    `langchain_core.messages.${message.type}`,
+    name,
+    acceptable(JSON.parse(text) as Fields),
+    "model_validate_json",
+  ];
+  return new ExtData(PYDANTIC_MODEL, encode(model));
+}
+
+/** Python refuses a tool's call without an id, and a count of tokens that is missing or null. */
+function acceptable({ tool_calls: calls, usage_metadata: usage, ...fields }: Fields): Fields {
+  if (Array.isArray(calls)) fields.tool_calls = calls.map((call: Fields) => ({ id: null, ...call }));
+  if (!usage) return fields;
+  const counts = JSON.parse(JSON.stringify(usage, (_, count: unknown) => count ?? undefined)) as Fields;
+  return { ...fields, usage_metadata: { input_tokens: 0, output_tokens: 0, total_tokens: 0, ...counts } };
+}

@@ -36,7 +36,7 @@ export class Visit {
       notes.witnesses.set(this.#key, { namespace, key, revision, epoch: reply.epoch });
     }
     if (!notes.reads.has(this.#key)) {
-      const epoch = Math.min(this.#handedEpoch(notes), await this.#epochToGuardFrom(reply));
+      const epoch = Math.min(await this.#handedEpoch(notes), await this.#epochToGuardFrom(reply));
       if (epoch < (notes.reads.get(this.#key)?.epoch ?? Infinity)) this.#watchFrom(notes, { ...reply, epoch });
     }
   }
@@ -74,10 +74,18 @@ export class Visit {
   }
 
   /** A resumed run began with the one that gave the guard, or where that last knew the thread to be undeleted. */
-  #handedEpoch(notes: Notes): number {
-    if (notes.handedAt === Infinity) return Infinity;
+  async #handedEpoch(notes: Notes): Promise<number> {
+    const { handedAt, handedBegan: began } = notes;
+    if (handedAt === Infinity) return Infinity;
     const known = [...notes.reads.values()].filter((read) => nameOf(read) === nameOf(this.#name));
-    return Math.max(notes.handedAt, ...known.map(({ epoch }) => epoch));
+    if (known.length > 0 || handedAt <= began.epoch) return Math.max(handedAt, ...known.map(({ epoch }) => epoch));
+    // A delete may have come between that run's start and its first read.
+    const age = () => Math.max(Date.now() / 1000 - began.at, 0);
+    for (let looks = 0; looks < LOOKS; looks++) {
+      const last = await this.#lastErase(age() + ON_THE_WAY + CLOCKS_DIFFER, handedAt + 1);
+      if (!last || last.epoch <= began.epoch || last.secondsAgo > age()) return handedAt;
+    }
+    return began.epoch;
   }
 
   /** Gives that of the first read, or one from before a delete that may have come during the run. */

@@ -1,5 +1,7 @@
 """Whether a thread was deleted before a run's first read there, or before its own delete."""
 
+import time
+
 from ..._client import Lethe
 from ..._clock import elapsed
 from ..._guard.evidence import last_erase
@@ -20,7 +22,7 @@ def epoch_to_guard_from(
     """Gives that of the first read, or the one before a delete that may have come during the run."""
     own = run.own_deletes.epoch_before(visit, first.owner_id)
     surely_before = max(run.start.epoch_of(first.owner_id), own)
-    handed = _handed_epoch(run.by_id.get(first.owner_id), thread)
+    handed = yield from _handed_epoch(client, run.by_id.get(first.owner_id), owner, thread, own)
     epoch = first.epoch if handed is None else min(first.epoch, max(handed, own))
     if epoch <= surely_before:
         return epoch
@@ -33,12 +35,21 @@ def epoch_to_guard_from(
     return surely_before
 
 
-def _handed_epoch(notes: Notes | None, thread: Labels) -> int | None:
+def _handed_epoch(client: Lethe, notes: Notes | None, owner: str, thread: Labels, own: int) -> Plan[int | None]:
     """A resumed run began with the one that gave the guard, or where that last knew the thread to be undeleted."""
     if not notes or notes.handed_at is None:
         return None
-    known = [read.epoch for read in notes.reads.copy().values() if read.name == (thread, "-")]
-    return max([notes.handed_at, *known])
+    if known := [read.epoch for read in notes.reads.copy().values() if read.name == (thread, "-")]:
+        return max(notes.handed_at, *known)
+    began = notes.handed_began
+    if not began or notes.handed_at <= (surely_before := max(began.epoch, own)):
+        return notes.handed_at
+    for _ in range(LOOKS):  # for a delete between that run's start and its first read
+        within = max(time.time() - began.at, 0) + _ON_THE_WAY + _CLOCKS_DIFFER
+        last = yield from last_erase(client, owner, (thread, "-"), within, before=notes.handed_at + 1)
+        if not last or last.epoch <= surely_before or last.seconds_ago > time.time() - began.at:
+            return notes.handed_at
+    return surely_before
 
 
 def delete_since_read(
