@@ -101,7 +101,7 @@ func (j *joiner) expectsOthers(place *meetingPlace, owner uint64) bool {
 		j.shy.Add(-1)
 		return false
 	}
-	return j.company.Likely() || place.reading.Load() == owner
+	return j.company.Likely(place.reading.Load() == owner)
 }
 
 // join returns nil if the read fits no party. The one in the first seat must lead it.

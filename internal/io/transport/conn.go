@@ -78,7 +78,7 @@ func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 		c.wakeReader <- struct{}{}
 	}
 	if write {
-		c.flush(done != nil && (overlaps || c.company.Likely()))
+		c.flush(done != nil && c.company.Likely(overlaps))
 	}
 	return nil
 }

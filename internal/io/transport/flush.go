@@ -3,31 +3,10 @@ package transport
 import (
 	"runtime"
 	"slices"
-	"sync/atomic"
 )
 
 // inlineBytes is the most that a sender writes itself. More would hold it up.
 const inlineBytes = 256 << 10
-
-// Company tells whether calls have lately been issued together. The first of such
-// calls cannot see the others coming, and to yield for them costs a lone caller the
-// waking of a thread.
-type Company struct{ credit atomic.Int32 }
-
-// fruitlessYields in a row end the expectation of company.
-const fruitlessYields = 8
-
-// Likely reports whether a yield is worth its price.
-func (c *Company) Likely() bool { return c.credit.Load() > 0 }
-
-// Note takes in whether a yield brought more calls.
-func (c *Company) Note(joined bool) {
-	if credit := c.credit.Load(); joined && credit != fruitlessYields {
-		c.credit.Store(fruitlessYields)
-	} else if !joined && credit > 0 {
-		c.credit.Store(credit - 1)
-	}
-}
 
 // flush is a sender's turn as the writer: one write, which never blocks. A yield
 // lets the goroutines that are ready to run share it.
