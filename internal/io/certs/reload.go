@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // LookEvery is how often a process reads its files again. A watch would miss the links that Kubernetes swaps.
@@ -22,14 +24,9 @@ func (b *Bundle) follow(ctx context.Context, logger *slog.Logger, now func() tim
 	if b == nil {
 		return
 	}
-	ticker := time.NewTicker(LookEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	alarm := host.NewAlarm() // a ticker would add a timeout to each of the process's waits
+	alarm.Run(ctx, func() {
+		defer alarm.Set(LookEvery)
 		wasRefusing := b.Refusal() != nil
 		changed := b.Reload(now())
 		if changed {
@@ -41,7 +38,7 @@ func (b *Bundle) follow(ctx context.Context, logger *slog.Logger, now func() tim
 		if then != nil {
 			then(changed)
 		}
-	}
+	})
 }
 
 // Reload takes the files if they have changed, and new connections then use them. They must be the same
