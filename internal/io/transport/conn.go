@@ -50,16 +50,16 @@ type conn struct {
 	queued           *[]byte // from buffers, or nil
 	pending          map[uint64]func([]byte, error)
 	lastCall         uint64
-	written          uint64 // no call above it has left
-	failure          error  // once it has ended
-	used             bool   // since the last sweep
-	swept            uint64 // lastCall at that sweep
+	written          uint64              // no call above it has left
+	failure          error               // once it has ended
+	unusedFor        int                 // sweeps since its last use
+	swept            [replySweeps]uint64 // lastCall at the latest sweeps, oldest first
 }
 
 func newConn(company *Company, end context.CancelCauseFunc) *conn {
 	return &conn{
 		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		writing: true, reading: true, used: true, pending: map[uint64]func([]byte, error){},
+		writing: true, reading: true, pending: map[uint64]func([]byte, error){},
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *conn) queue(frame []byte, done func([]byte, error), check bool) error {
 	default:
 		c.mailed = true
 	}
-	if c.used = true; c.queued == nil {
+	if c.unusedFor = 0; c.queued == nil {
 		c.queued = buffers.Get().(*[]byte)
 	}
 	*c.queued = appendFrame(*c.queued, call, frame)
@@ -163,16 +163,16 @@ func (c *conn) standBy(ctx context.Context, wake <-chan struct{}, play func() er
 	}
 }
 
-// sweep gives up on the calls that were pending at the last sweep, and ends the
-// connection if nothing has used it since.
+// sweep gives up on the calls that have waited too long, and ends the connection if it is idle.
 func (c *conn) sweep() {
 	c.mu.Lock()
-	if !c.used {
+	if c.unusedFor++; c.unusedFor > idleSweeps {
 		c.failure = errIdle // under the lock, so that no call slips in and is left in doubt
 		c.end(errIdle)
 	}
-	unanswered := c.takeUpTo(c.swept)
-	c.swept, c.used = c.lastCall, false
+	unanswered := c.takeUpTo(c.swept[0])
+	copy(c.swept[:], c.swept[1:])
+	c.swept[replySweeps-1] = c.lastCall
 	c.mu.Unlock()
 	for _, done := range unanswered {
 		done(nil, errUnanswered)

@@ -16,9 +16,15 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// idlePeriod is how long a connection lasts unused, and how long a call waits for
-// its reply. Each may take up to twice that to be noticed.
-const idlePeriod = time.Minute
+// A Pool sweeps its connections, so each limit may take one more period to be noticed.
+const (
+	sweepPeriod = 30 * time.Second
+	// replySweeps is how long a call waits for its reply.
+	replySweeps = 2
+	// idleSweeps is how long a connection lasts unused. A process may call each of hundreds of nodes
+	// only now and then, and a dial with TLS costs as much as ten calls. It must end before a server's idleLimit.
+	idleSweeps = 4
+)
 
 // redialAfter is how long the second of two failed dials in quick succession
 // answers for its address. Calls to a dead node then cost no system call.
@@ -36,14 +42,14 @@ type Pool struct {
 	// MailBytes, if it is set before the first call, bounds the one-way frames that wait for each address.
 	MailBytes int
 
-	idlePeriod time.Duration
-	resolver   *net.Resolver // nil for the machine's
-	ctx        context.Context
-	cancel     context.CancelFunc
-	running    sync.WaitGroup
-	sweeping   sync.Once
-	company    Company
-	shortcut   atomic.Pointer[Shortcut]
+	sweepPeriod time.Duration
+	resolver    *net.Resolver // nil for the machine's
+	ctx         context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
+	sweeping    sync.Once
+	company     Company
+	shortcut    atomic.Pointer[Shortcut]
 
 	mu       sync.RWMutex
 	conns    map[string]*conn     // nil once closed
@@ -53,7 +59,7 @@ type Pool struct {
 // NewPool returns a Pool with no connections.
 func NewPool() *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, conns: map[string]*conn{}, failedAt: map[string]time.Time{}}
+	return &Pool{sweepPeriod: sweepPeriod, ctx: ctx, cancel: cancel, conns: map[string]*conn{}, failedAt: map[string]time.Time{}}
 }
 
 // Call sends a copy of the frame, and calls done once with the reply or an error.
@@ -134,7 +140,7 @@ func (p *Pool) sweep() {
 		for _, c := range conns {
 			c.sweep()
 		}
-		alarm.Set(p.idlePeriod)
+		alarm.Set(p.sweepPeriod)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	greetingLimit = 10 * time.Second // for its first frame to begin
 	transferLimit = 30 * time.Second // for a frame to arrive whole, or replies to be taken
-	idleLimit     = 3 * idlePeriod   // a Pool has closed the connection by then
+	idleLimit     = 3 * time.Minute  // a Pool has closed the connection by then
 )
 
 // rations are what all of a server's connections may hold together. Mail has its

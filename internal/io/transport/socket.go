@@ -16,7 +16,7 @@ const (
 
 // Probes only clear away a dead peer's connections, so they begin after a live
 // caller would have closed one that is idle. A fleet has a million of those.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * idlePeriod / 2, Interval: 2 * time.Second, Count: 3}
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: (idleSweeps + 1) * sweepPeriod, Interval: 2 * time.Second, Count: 3}
 
 // Listen opens a listener for Serve.
 func Listen(ctx context.Context, address string) (net.Listener, error) {

@@ -160,7 +160,7 @@ func TestAReceiverThatDoesNotReadFillsOnlyTheQueue(t *testing.T) {
 func TestIdleConnectionsCloseAndUnansweredCallsFail(t *testing.T) {
 	listener := listen(t, "127.0.0.1:0")
 	pool := newPool(t)
-	pool.idlePeriod = 20 * time.Millisecond
+	pool.sweepPeriod = 20 * time.Millisecond
 	pending := call(pool, listener.Addr().String(), []byte("x"))
 	socket, err := listener.Accept()
 	if err != nil {
