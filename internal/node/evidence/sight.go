@@ -73,16 +73,14 @@ func (s *Shipper) ask(now time.Duration) {
 }
 
 func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
-	c, voters, agreed := s.canvass, s.shard.Voters(), 0
+	c, voters := s.canvass, s.shard.Voters()
 	if !c.finished {
 		return false
 	}
-	for _, id := range voters {
-		if id == s.node || slices.Contains(c.seenBy, id) || s.shard.CannotLook(id) {
-			agreed++
-		}
+	agrees := func(id wire.NodeID) bool {
+		return id == s.node || slices.Contains(c.seenBy, id) || s.shard.CannotLook(id)
 	}
-	if agreed > len(voters)/2 {
+	if wire.HasMajority(voters, agrees) {
 		c.doubt = nil
 	} else if (now < c.endsAt || errors.Is(c.doubt, errUnanswered)) && c.Stream == s.journal().Stream {
 		return false
