@@ -147,7 +147,8 @@ func (g *group) touch() {
 
 func (g *group) tick(now time.Duration) {
 	g.touch()
-	g.replica.Answering, g.replica.Timeless = g.answersBatches(), g.node.clock.Present(now) == 0
+	g.replica.Answering = g.answersBatches()
+	g.replica.Unable = g.node.clock.Present(now) == 0 || g.node.succession.unlooked.Load()
 	g.excuseOversleeping(now)
 	g.node.stop(g.replica.Tick(now))
 	g.preventReplay()

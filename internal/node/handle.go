@@ -201,7 +201,8 @@ func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, re
 			group.Serving = false
 		}
 		group.Repair = g.repairState()
-		group.Behind, group.Sidelined = !r.KeepsUp(now), r.Sidelined()
+		group.Behind = !r.KeepsUp(now) || n.succession.unlooked.Load()
+		group.Sidelined = r.Sidelined()
 		group.Rejoining, group.WaitsFor = r.Rejoining()
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)

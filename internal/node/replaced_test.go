@@ -130,3 +130,26 @@ func TestALoneNodeWaitsForItsTargetAfterAReboot(t *testing.T) {
 	c.giveUpTarget()
 	c.expect("drink", 1)
 }
+
+func TestANodeTakesNoShardAndLetsNoPeerStopBeforeItsFirstLook(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	target := c.backUpToDirectory()
+	c.configure = func(cfg *node.Config) {
+		late := lateTarget{target, c.members[cfg.ID-1], time.Hour}
+		cfg.OpenTarget = func(string) (backup.Bucket, error) { return late, nil }
+	}
+	for _, m := range slices.Concat(c.members, c.members) {
+		c.until("the node may stop", func() bool { return len(c.stopHazards(m.id)) == 0 })
+		if other := c.members[m.id%3]; other.vitals().Obstacle != "" || c.members[other.id%3].vitals().Obstacle != "" {
+			t.Fatalf("node %d may stop beside one that serves nothing yet", m.id)
+		}
+		c.until("it has handed over", m.node.HandOver)
+		m.kill()
+		m.start()
+		for range 45 {
+			if c.wait(100 * time.Millisecond); !c.servesAtAll(get("drink")) {
+				t.Fatalf("no node serves after the restart of node %d", m.id)
+			}
+		}
+	}
+}

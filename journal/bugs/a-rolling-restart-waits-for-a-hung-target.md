@@ -1,4 +1,4 @@
-# A rolling restart waits for a hung target (open)
+# A rolling restart waits for a hung target
 
 **Found by** a tester of the fix that has a node [look at its target before it serves](a-replaced-node-serves-after-its-restart.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** A node that awaits its first look refuses calls and is not ready, but its replicas keep up. So `can-stop` passes for the next node, which hands it shards.
 
-**Why it is open.** No fix has been built. `can-stop` should count such a node as not up, and a leader should pass over it. To undo the first look would let replaced nodes serve erased memories again, which is worse.
+**Fix.** Such a node is treated like one without an agreed time, which can serve nothing either: it offers to lead nothing, and hands on what it wins.
+It also reports its replicas as behind, so `can-stop` waits for it, and so does that of an older binary.
 
-**Test.** `test_a_rolling_restart_beside_a_hung_target_holds_up_no_get`, which is expected to fail.
+**Cost.** Beside a hung target, each step of a rolling restart takes 5 s.
+
+**Test.** `TestANodeTakesNoShardAndLetsNoPeerStopBeforeItsFirstLook`. It replaces a case on real nodes that judged by elapsed time.

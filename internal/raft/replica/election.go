@@ -84,10 +84,10 @@ func (r *Replica) canLead() bool {
 	return r.rejoin == nil && !r.leaving && !r.installing && r.diskKeepsUp()
 }
 
-// wouldTakeOver is stricter. A voter that is sick or has no time may have the only log that can win, so it
+// wouldTakeOver is stricter. A voter that is sick or Unable may have the only log that can win, so it
 // campaigns, and then hands over. A learner's answer only lets it become a voter.
 func (r *Replica) wouldTakeOver(now time.Duration) bool {
-	return r.canLead() && !r.behind && r.appliesInTime(now) && (!r.Timeless && !r.sick() || !r.Votes(r.Self))
+	return r.canLead() && !r.behind && r.appliesInTime(now) && (!r.Unable && !r.sick() || !r.Votes(r.Self))
 }
 
 // Leader returns who leads as far as this replica knows, or zero.

@@ -18,9 +18,9 @@ const (
 	outOfTouchAfter = time.Second
 	// SettleFor is how long the preferred leader must have been well to get its group back.
 	SettleFor = 3 * time.Second
-	// A leader without a time gives way to a follower that has had one for timedFor.
-	// Nodes that start together get theirs less far apart.
-	timedFor = time.Second
+	// An Unable leader gives way to a follower that has been able for ableFor.
+	// Nodes that start together become so less far apart.
+	ableFor = time.Second
 	// The preferred leader waits up to answersFor more for a moment when the leader is not Answering, and commits no bulk.
 	answersFor = 10 * time.Second
 	// A transfer ends once its successor has been silent for so long.
@@ -275,8 +275,8 @@ func (r *Replica) tickLeader(now time.Duration) {
 	switch {
 	case r.leaving:
 		r.handOver(now)
-	case r.Timeless && !r.diskIsSlow():
-		r.offer(now, func(f *follower) bool { return now-f.wellSince >= timedFor })
+	case r.Unable && !r.diskIsSlow():
+		r.offer(now, func(f *follower) bool { return now-f.wellSince >= ableFor })
 	case r.sick():
 		r.giveWay(now)
 	case r.Preferred != r.Self:

@@ -91,7 +91,7 @@ type Replica struct {
 	// Sturdier tells the peers that have lately been far less sick than this node. It is nil if this one has not been.
 	Sturdier func(wire.NodeID) bool
 	Health   Health
-	Timeless bool // the node has no agreed time, and so can serve nothing
+	Unable   bool // the node can serve nothing, as without an agreed time
 
 	env   Env
 	store kv.Store

@@ -13,7 +13,7 @@ import pytest
 from harness import DAY, Cluster, end, losses, lost_at, name, record, restored, sh, until, within
 from mocks import spawn_ahead
 from test_restores import copy_at_rest
-from verdict import open_bug, open_race, promise
+from verdict import open_bug, promise
 
 
 def lose(c: Cluster) -> None:
@@ -91,22 +91,6 @@ def test_a_put_back_target_is_noticed_after_a_restart_though_evidence_was_delaye
     time.sleep(5)
     copy_at_rest(c, "rm -r target/evidence && mv earlier target/evidence")
     promise(within(20, lambda: c.try_cli("backup", "status").returncode), "the status stays sound")
-
-
-@open_race("a slow machine may take 5 s for each restart")
-def test_a_rolling_restart_beside_a_hung_target_holds_up_no_get(tmp_path: Path) -> None:
-    c = Cluster(nodes=3)
-    c.put("ana", "secret")
-    c.cli("backup", tmp_path / "target")
-    time.sleep(3)
-    copy_at_rest(c, "rm target/lineage && mkfifo target/lineage")  # whoever opens it hangs
-    for node in 1, 2, 3:
-        c.cli("node", "can-stop", node, "--wait", "1m")
-        end(c.nodes[node], signal.SIGTERM)
-        c.start_node(node)
-    began = time.monotonic()
-    assert c.get("ana", "secret")
-    promise(time.monotonic() - began < 1, "a get has waited for the target")
 
 
 def test_a_restore_keeps_a_batch_that_moves_a_memory_whole(tmp_path: Path) -> None:
