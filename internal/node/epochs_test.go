@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,65 @@ func TestNoReplyShowsAnEpochThatTheTargetLacks(t *testing.T) {
 	target.down = false
 	c.wait(2 * time.Second)
 	expect(3)
+}
+
+// newClusterOwingAnErase has its owner at epoch 2, and only epoch 1 at the target.
+func newClusterOwingAnErase(t *testing.T) (_ *cluster, mendTarget func()) {
+	c, target := newClusterWithTarget(t)
+	saving("first", "second")(c)
+	c.do(eraseKey("first"))
+	if target.down = true; c.confirms(eraseKey("second")) {
+		t.Fatal("an erase is confirmed without its evidence")
+	}
+	return c, func() {
+		target.down = false
+		c.wait(2 * time.Second)
+	}
+}
+
+func (c *cluster) responseTo(frame []byte) (resp wire.Response) {
+	c.Helper()
+	if err := codec.Decode(c.leader().exchange(frame), &resp); err != nil {
+		c.Fatal(err)
+	}
+	return resp
+}
+
+func TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget(t *testing.T) {
+	c, mendTarget := newClusterOwingAnErase(t)
+	req, anothers := c.newRequest(put("note", time.Hour)), c.newRequest(put("note", time.Hour))
+	req.Fingerprint, anothers.Fingerprint, anothers.Owner = 1, 1, "another"
+	frame := req.Frame()
+	first := c.responseTo(frame)
+	if refusal := c.responseTo(anothers.Frame()).Err; refusal != nil {
+		t.Errorf("another owner's put gets %v", refusal)
+	}
+	mendTarget()
+	repeat := c.responseTo(frame)
+	switch {
+	case repeat.Err != nil || repeat.Results[0].Epoch != 2:
+		t.Errorf("the repeat gets %+v", repeat)
+	case first.Err == nil && first.Results[0].Epoch != 2:
+		t.Errorf("the put showed epoch %d, and its repeat shows 2", first.Results[0].Epoch)
+	case first.Err != nil && first.Err.Code != wire.Unconfirmed:
+		t.Errorf("the put has applied, and got %v", first.Err)
+	}
+	c.expect("note", 1)
+}
+
+func TestARefusalNamesNoEpochThatTheTargetLacks(t *testing.T) {
+	c, _ := newClusterOwingAnErase(t)
+	fact := put("fact", time.Hour)
+	fact.IfEpoch = new(uint64(1))
+	for _, ops := range [][]wire.Op{{fact}, {put("note", time.Hour), fact}} {
+		frame := c.request(ops...)
+		for range 2 {
+			refusal := c.responseTo(frame).Err
+			if refusal == nil || refusal.Code != memory.StaleEpoch || strings.Contains(refusal.Message, "epoch 2") || !strings.Contains(refusal.Message, "after epoch 1") {
+				t.Errorf("a stale put gets %v", refusal)
+			}
+		}
+	}
 }
 
 func TestAReadBesideAnEraseWaitsForItsEpoch(t *testing.T) {

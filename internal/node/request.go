@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
@@ -203,24 +204,28 @@ func (req *request) answer(resp *wire.Response) {
 			if shipped {
 				req.send(resp)
 			} else {
-				req.sendLowered(resp)
+				req.answerWithoutTarget(resp)
 			}
 		})
 	})
 }
 
-func (req *request) sendLowered(resp *wire.Response) {
-	switch s := req.shard; {
-	case s.Shown().Founded():
+func (req *request) answerWithoutTarget(resp *wire.Response) {
+	s := req.shard
+	gone, hasKey := !s.Shown().Founded(), req.Fingerprint != 0
+	switch {
+	case gone && (req.Writes() || req.Renews()):
+		req.send(wire.Refusal(write.ErrUnknown))
+	case gone:
+		req.send(wire.Refusal(errNoReplica))
+	case req.Writes() && hasKey:
+		req.send(wire.Refusal(evidence.ErrEpochOverdue))
+	default:
 		if tell := s.node.cfg.BeforeLowering; tell != nil {
 			tell(resp, req.Present)
 		}
 		s.evidence.LowerEpochs(req.wire(), resp)
 		req.send(resp)
-	case req.Writes() || req.Renews():
-		req.send(wire.Refusal(write.ErrUnknown))
-	default:
-		req.send(wire.Refusal(errNoReplica))
 	}
 }
 

@@ -4,6 +4,17 @@
 
 **How it shows.** The backup target was away for 3 s, and the owner had an unconfirmed erase. A put showed epoch 1, and its repeat, with the target back, showed 2. A repeat must return the first result. The put applied once.
 
-**Cause.** `LowerEpochs` lowers the reply, and the stored outcome stays exact. The message of `stale_epoch` also names the epoch that has not been shipped.
+**Cause.** The reply was lowered on its way out, and the stored outcome stayed exact. The message of `stale_epoch` also named the epoch that had not been shipped.
 
-**Open.** It was found after the last change of code, so no fix has been tried and it has no test yet. The fix stays, since the bug that it ended brought erased text back.
+**Fix.** The result of a write with an idempotency key is shown as it was stored, or not yet. While the target lacks an erase of its owner, the write applies and gets `outcome_unknown`, as that erase did.
+Its repeat has the result once the target is back. The stored words of `stale_epoch` are frozen, so the leader takes the owner's epoch out as it answers.
+
+**Tried first.** To withhold the result of every write was simpler, but failed three tests which demand that a plain put goes on in an outage. A write without a key is answered only once, so it is still lowered.
+
+**Not chosen.** The exact epoch in a put's reply would bring back the older bug, since a handle bases its guard on that.
+To keep the lowered epoch with the outcome would serve all puts, but changes what an entry stores, and so waits for store version 8.
+Nothing that is stored today says whether an erase had been shipped when a put applied.
+
+**Cost.** During an outage of the target, an owner with an unconfirmed erase gets no write with a key acknowledged, and the Python and TypeScript clients give each write one. Before, only the guarded ones failed. Other owners are served.
+
+**Tests.** `TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget` and `TestARefusalNamesNoEpochThatTheTargetLacks`.

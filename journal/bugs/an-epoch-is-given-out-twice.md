@@ -8,7 +8,7 @@ The user was cleared, at epoch 1 again, and the job saved the erased text past `
 **Cause.** Replies showed an epoch before its evidence was at the target, and both recoveries go on from the last epoch that is there.
 
 **Fix.** No reply shows such an epoch (`node/evidence/epochs.go`). Every reply of a shard passes one check, which reads only the shown state unless the shard owes notes.
-A reply whose owner has an unshipped erase waits for the shipment. After 3 s of outage it shows the owner's last shipped epoch instead, which can only make a guard refuse. Stored outcomes keep the exact epoch.
+A reply whose owner has an unshipped erase waits for the shipment. After 3 s of outage it shows the owner's last shipped epoch instead, which can only make a guard refuse. [A result that can be repeated is withheld](a-repeat-shows-another-epoch.md).
 
 **What failed first.** Epochs cannot jump as revisions do: a rollback refuses a missing one. The first version lowered the epoch after 375 ms, or at the first failed shipment.
 But the checker orders calls by their epochs, and a stalled disk or a child that overtakes its parent would have misled it in a drill. In the simulator, whose target has real outages, the nodes tell the checker the exact epochs aside.

@@ -12,6 +12,11 @@ import (
 // and a guard that held that one would miss the new erase. So no reply shows an epoch whose evidence the
 // target may lack. It waits for the shipment. Once the target has been away for as long as an erase waits,
 // it shows the last epoch that is there. An epoch that is too low only makes a guard refuse.
+// But a write with an idempotency key must show the same result at each repeat, so its result is withheld.
+
+// ErrEpochOverdue replaces that result.
+var ErrEpochOverdue = memory.Errorf(wire.Unconfirmed, "this has taken effect, but its acknowledgement waits for the backup target, "+
+	"which lacks an earlier erase of this owner. Repeat it once the target is back; `lethe backup status` shows when")
 
 // lastEpoch returns the highest that a response shows.
 func lastEpoch(resp *wire.Response) uint64 {

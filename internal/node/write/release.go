@@ -30,8 +30,8 @@ func (w *Write) conclude(outcome *shard.Outcome) {
 	resp := outcome.Response
 	if meant := shard.StandsFor(resp.Err); meant != nil && w.refusal != nil && wire.FailAlike(meant, w.refusal) {
 		resp.Err = w.refusal
-	} else if meant != resp.Err {
-		resp.Err = meant
+	} else if meant != nil {
+		resp.Err = shard.WithoutEpoch(meant)
 	}
 	w.note = s.evidence.NoteFor(w.wire(), outcome)
 

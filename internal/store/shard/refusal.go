@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"regexp"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -77,6 +78,17 @@ func (st *step) rememberRefusal(encoded []byte) (Outcome, error) {
 	response := &wire.Response{Err: &memory.Error{Code: body.code}, Settled: true, Place: body.place, Epoch: owner.Epoch}
 	st.remember(req, response)
 	return Outcome{Response: response}, nil
+}
+
+// presentEpoch is a part of a stored refusal, whose words are frozen.
+var presentEpoch = regexp.MustCompile(`the owner is at epoch \d+, so `)
+
+// WithoutEpoch returns a refusal that does not name the owner's present epoch, which the backup target may lack.
+func WithoutEpoch(refusal *memory.Error) *memory.Error {
+	if refusal == nil || refusal.Code != memory.StaleEpoch {
+		return refusal
+	}
+	return memory.Errorf(refusal.Code, "%s", presentEpoch.ReplaceAllString(refusal.Message, ""))
 }
 
 // StandsFor gives words to a logged refusal of a leader's, and returns any other refusal as it is.

@@ -90,7 +90,7 @@ def test_nor_does_a_worker_that_has_its_guard(store, other, owner):
 def test_a_put_after_an_unread_erase_heeds_no_words_and_holds_up_no_erase(store, proxy, other, owner):
     def reworded(forward):
         status, headers, content = forward()
-        return status, headers, content.replace(b"the owner is at epoch", b"the user has got to #")
+        return status, headers, content.replace(b"something was erased after epoch", b"the user has got past #")
 
     def node(_):
         through.get((owner,), "k")
