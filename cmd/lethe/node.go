@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/join"
 	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -165,6 +166,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		Node: node.Config{
 			ID:           self.ID,
 			Founders:     r.Peers,
+			FoundAfter:   peers.ListenFor,
 			Address:      self.Address,
 			Contacts:     joined.Contacts,
 			Seeds:        r.Joining.Join,

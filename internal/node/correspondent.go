@@ -16,7 +16,7 @@ type correspondent struct{ n *Node }
 func (n *Node) openOffice() {
 	n.mail = peers.NewOffice(peers.Config{
 		ID: n.cfg.ID, Address: n.cfg.Address, Founders: n.cfg.Founders, Seeds: n.cfg.Seeds, StoreVersion: n.cfg.StoreVersion,
-		StartedAt: n.startedAt, Random: n.random, Logger: n.cfg.Logger,
+		StartedAt: n.startedAt, FoundAfter: n.cfg.FoundAfter, Random: n.random, Logger: n.cfg.Logger,
 	}, n.host, correspondent{n}, n.identity.Met)
 }
 

@@ -22,8 +22,8 @@ const (
 	hailEvery = Lately / 2
 	// callOutEvery is the pause between hails that no other mail occasions.
 	callOutEvery = 2 * time.Second
-	// foundersMeetWithin is how long an empty founder hears nobody before it doubts that it is one.
-	foundersMeetWithin = 10 * time.Second
+	// hailSilentEvery is shorter, since each new cluster waits for that long (founding.go).
+	hailSilentEvery = 400 * time.Millisecond
 )
 
 // A detour is a peer's address, where that is not the listed one.
@@ -118,8 +118,7 @@ func (o *Office) hailIfUnheard(p *peer, now time.Duration) {
 	}
 }
 
-// callOut hails those who would otherwise get no mail: the seeds, while the control group is
-// out of reach, and from its leader the silent members, who may know none of the present ones.
+// callOut hails the seeds while the control group is out of reach, since they would otherwise get no mail.
 // A silent founder is also hailed where the map has it, since the operator's list may be stale.
 func (o *Office) callOut(now time.Duration) {
 	if now-max(o.calledOutAt, o.cfg.StartedAt) < callOutEvery {
@@ -133,16 +132,25 @@ func (o *Office) callOut(now time.Duration) {
 			o.hailAnyoneAt(mapped.Address, 0)
 		}
 	}
-	switch o.node.ControlLeader(now) {
-	case 0:
+	if o.node.ControlLeader(now) == 0 {
 		for _, seed := range o.cfg.Seeds {
 			o.hailAnyoneAt(seed, 0)
 		}
-	case o.cfg.ID:
-		for _, member := range o.node.Map().Members {
-			if id := member.ID; id != o.cfg.ID && !o.Hears(id, now) && !slices.Contains(o.node.Neighbours(), id) {
-				o.sendHail(id, now)
-			}
+	}
+}
+
+// hailSilentMembers is for the control group's leader. They may know none of the present ones.
+func (o *Office) hailSilentMembers(now time.Duration) {
+	if now-o.hailedSilentAt < hailSilentEvery {
+		return
+	}
+	o.hailedSilentAt = now
+	if o.node.ControlLeader(now) != o.cfg.ID {
+		return
+	}
+	for _, member := range o.node.Map().Members {
+		if id := member.ID; id != o.cfg.ID && !o.Hears(id, now) && !slices.Contains(o.node.Neighbours(), id) {
+			o.sendHail(id, now)
 		}
 	}
 }
@@ -184,7 +192,6 @@ func (o *Office) addressesIn(letter wire.Letter) (said wire.Addresses) {
 // barred or superseded is not believed. If it is to be told so, takeHail returns where.
 func (o *Office) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 	for _, letter := range mail.Letters {
-		o.suggestJoining(mail, letter, now)
 		hail, id := o.addressesIn(letter), mail.From
 		if len(hail.Nodes) != 1 || hail.Nodes[0].Node != id || mail.To != o.cfg.ID && mail.To != 0 {
 			continue
@@ -224,28 +231,6 @@ func (o *Office) wouldHear(id wire.NodeID, now time.Duration) bool {
 		return true
 	}
 	return o.node.ControlLeader(now) == o.cfg.ID && len(o.node.Map().Neighbourhood(id)) == 0
-}
-
-// suggestJoining is all that a founder on an empty disk can do about a stranger's hail, which may be another cluster's.
-func (o *Office) suggestJoining(mail *wire.Mail, letter wire.Letter, now time.Duration) {
-	var said wire.Addresses
-	if letter.Topic != wire.AddressTopic || o.clusterID() != "" || mail.To != o.cfg.ID || o.node.Member(mail.From) != nil ||
-		o.suggested || now-o.cfg.StartedAt < 2*callOutEvery || codec.Decode(letter.Body, &said) != nil || len(said.Nodes) != 1 {
-		return
-	}
-	o.suggested = true
-	o.cfg.Logger.Warn("this node has an empty store, and a cluster that it does not know takes it for a member; "+
-		"if the other nodes of --peers were replaced, start it with --id, --listen and --join", "join", said.Nodes[0].Address)
-}
-
-// suggestJoiningIfAlone is for one on a new address too. Its hails name no cluster, so nobody answers them.
-func (o *Office) suggestJoiningIfAlone(now time.Duration) {
-	if o.clusterID() != "" || len(o.cfg.Founders) < 2 || o.suggested || now-o.cfg.StartedAt < foundersMeetWithin || o.HearsAnyone(now) {
-		return
-	}
-	o.suggested = true
-	o.cfg.Logger.Warn("this node has an empty store, and hears none of the other nodes of --peers; " +
-		"if their cluster already runs, and this node's address is new or they were replaced, start it with --id, --listen and --join")
 }
 
 // TakeDetours takes the addresses that a peer passes on.

@@ -28,6 +28,7 @@ type Config struct {
 	Seeds        []string
 	StoreVersion memory.Version
 	StartedAt    time.Duration
+	FoundAfter   time.Duration
 	Random       *rand.Rand
 	Logger       *slog.Logger
 }
@@ -64,17 +65,19 @@ type Node interface {
 
 // An Office belongs to its node's loop.
 type Office struct {
-	cfg         Config
-	host        Host
-	node        Node
-	incarnation uint64
-	byID        map[wire.NodeID]*peer
-	withMail    []*peer
-	generations generations
-	met         map[wire.NodeID]Meeting
-	detours     map[wire.NodeID]*detour
-	calledOutAt time.Duration
-	suggested   bool // see suggestJoining
+	cfg            Config
+	host           Host
+	node           Node
+	incarnation    uint64
+	byID           map[wire.NodeID]*peer
+	withMail       []*peer
+	generations    generations
+	met            map[wire.NodeID]Meeting
+	detours        map[wire.NodeID]*detour
+	calledOutAt    time.Duration
+	hailedSilentAt time.Duration
+	listensUntil   time.Duration // see founding.go
+	suggested      bool          // that the operator use --join
 }
 
 type peer struct {
@@ -93,6 +96,7 @@ type peer struct {
 // NewOffice takes the meetings that the node has last saved. OpenGenerations must follow.
 func NewOffice(cfg Config, host Host, node Node, met map[wire.NodeID]Meeting) *Office {
 	o := &Office{cfg: cfg, host: host, node: node, incarnation: cfg.Random.Uint64() | 1, byID: map[wire.NodeID]*peer{}, met: met}
+	o.listensUntil = cfg.StartedAt + cfg.FoundAfter
 	o.recallDetours()
 	return o
 }
@@ -185,6 +189,7 @@ func (o *Office) HearsAnyone(now time.Duration) bool {
 // Flush sends all that is queued.
 func (o *Office) Flush(now time.Duration) {
 	o.callOut(now)
+	o.hailSilentMembers(now)
 	for _, p := range o.withMail {
 		o.hailIfUnheard(p, now)
 		p.Flush()
@@ -206,6 +211,7 @@ func (o *Office) Receive(mail *wire.Mail, reader Reader, now time.Duration) {
 	if mail.From == o.cfg.ID {
 		return
 	}
+	o.noteClaim(mail, now)
 	if slices.Contains(o.node.Neighbours(), mail.From) {
 		o.peer(mail.From).seenAt = now
 	}
@@ -238,6 +244,7 @@ func (o *Office) Receive(mail *wire.Mail, reader Reader, now time.Duration) {
 		case !reader.Heeds(mail, letter):
 		case letter.Topic == wire.GenerationTopic:
 			current = o.checkGenerations(mail.From, letter, now)
+		case o.holdsUpFounding(mail, letter, now):
 		case letter.Topic == wire.AskTopic && o.generations.unsynced > 0: // it asks again
 		case current || letter.Topic == wire.BarredTopic: // the sender follows no news of a node that it has barred
 			reader.Open(mail.From, letter, now)
