@@ -20,7 +20,6 @@ import (
 	"github.com/lanternway/lethe/internal/io/join"
 	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -166,7 +165,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		Node: node.Config{
 			ID:           self.ID,
 			Founders:     r.Peers,
-			FoundAfter:   peers.ListenFor,
+			FoundAfter:   node.FoundAfter,
 			Address:      self.Address,
 			Contacts:     joined.Contacts,
 			Seeds:        r.Joining.Join,

@@ -10,6 +10,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// FoundAfter is the Config.FoundAfter that is sure to hear a running cluster within reach.
+const FoundAfter = peers.ListenFor
+
 // A correspondent is the node as package peers sees it.
 type correspondent struct{ n *Node }
 

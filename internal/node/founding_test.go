@@ -7,14 +7,13 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // newClusterWithEmptiedFounders has moved all onto three nodes that joined, and started its founders on empty disks.
 func newClusterWithEmptiedFounders(t *testing.T, downFor time.Duration) *cluster {
-	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.FoundAfter = peers.ListenFor })
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.FoundAfter = node.FoundAfter })
 	c.do(put("kept", time.Hour))
 	founders := c.members[:3]
 	for _, m := range founders {
@@ -51,12 +50,37 @@ func TestFoundersWithEmptyDisksFoundNoSecondCluster(t *testing.T) {
 	}
 }
 
+func TestEmptiedFoundersThatJoinTakeNoAnswerOfEachOtherForTheClusters(t *testing.T) {
+	c := newClusterWithEmptiedFounders(t, time.Second)
+	c.wait(5 * time.Second)
+	running := c.members[3].ownMap()
+	c.configure = func(cfg *node.Config) {
+		cfg.Founders, cfg.Contacts, cfg.ClusterID = nil, running.Members, running.ID()
+		cfg.Address = running.Member(cfg.ID).Address
+	}
+	c.severed = cutsOffFounders
+	for _, m := range c.members[:3] {
+		m.kill()
+		m.start()
+	}
+	c.wait(10 * time.Second)
+	for _, m := range c.members[:3] {
+		if !m.controlReplica().Rejoining {
+			t.Fatalf("node %d takes its empty log of the control group for current", m.id)
+		}
+	}
+	c.severed = nil
+	c.until("they have the cluster's map", func() bool { return len(c.members[0].groups()) == 0 })
+}
+
+func cutsOffFounders(from, to wire.NodeID) bool { return from <= 3 != (to <= 3) }
+
 func TestFoundersThatAreCutOffFoundNoSecondCluster(t *testing.T) {
 	if openbug.Reproduces(t, "serve a second cluster") {
 		return
 	}
 	c := newClusterWithEmptiedFounders(t, time.Second)
-	c.severed = func(from, to wire.NodeID) bool { return from <= 3 != (to <= 3) }
+	c.severed = cutsOffFounders
 	if c.wait(30 * time.Second); c.foundersHaveFounded() {
 		t.Error("the founders serve a second cluster")
 	}

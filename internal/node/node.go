@@ -72,7 +72,7 @@ type Config struct {
 
 	Shards       int           // at founding
 	LeasePeriod  time.Duration // at founding
-	FoundAfter   time.Duration // of listening for a cluster that runs already; see peers.ListenFor
+	FoundAfter   time.Duration // of listening for a cluster that runs already
 	StoreVersion memory.Version
 	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
 	LogEntries   int           // applied entries that a group keeps at most; 0 goes by what its replicas lack

@@ -33,19 +33,20 @@ func (o *Office) noteClaim(mail *wire.Mail, now time.Duration) {
 		var said wire.Addresses
 		if letter.Topic == wire.AddressTopic && codec.Decode(letter.Body, &said) == nil && len(said.Nodes) == 1 {
 			o.suggested = true
-			o.cfg.Logger.Warn("this node has an empty store, and a running cluster takes it for a member, so it founds no other; "+
-				"start it with --id, --listen and --join, or stop that cluster's nodes", "join", said.Nodes[0].Address)
+			o.cfg.Logger.Warn("this node has an empty store, and a cluster that it does not know takes it for a member, so it founds no other; "+
+				"stop that cluster's nodes if it is to be replaced, or else stop this one and start it with --id, --listen and --join", "join", said.Nodes[0].Address)
 		}
 	}
 }
 
-// holdsUpFounding reports whether a letter is a step of one that must wait.
+// holdsUpFounding reports whether a letter is a step of one that must wait. A founder that has
+// since been started with --join still has its first control replica, and must never take such a step.
 func (o *Office) holdsUpFounding(mail *wire.Mail, letter wire.Letter, now time.Duration) bool {
-	if now >= o.listensUntil {
+	if mail.Cluster != 0 || letter.Topic != wire.AskTopic && letter.Topic != wire.AnswerTopic {
 		return false
 	}
-	bothEmpty := mail.Cluster == 0 && o.clusterID() == ""
-	return bothEmpty && (letter.Topic == wire.AskTopic || letter.Topic == wire.AnswerTopic)
+	joined, mark := o.node.Cluster()
+	return mark == 0 && (joined != "" || now < o.listensUntil)
 }
 
 // suggestJoiningIfAlone is for a founder on a new address too. Its hails name no cluster, so nobody answers them.

@@ -8,7 +8,6 @@ from harness import Cluster, end, until, within
 from verdict import open_bug, promise
 
 
-@open_bug
 def test_founders_with_empty_disks_found_no_second_cluster() -> None:
     c = Cluster(nodes=3)
     c.put("ana", "note")
@@ -22,6 +21,7 @@ def test_founders_with_empty_disks_found_no_second_cluster() -> None:
         end(c.nodes[node], signal.SIGKILL)
         shutil.rmtree(c.folder(node))
     c.lose_witnesses()
+    until(lambda: not any(c.node_status(node)["up"] for node in founders))
     for node in founders:
         c.start_node(node)
     time.sleep(10)
