@@ -1,6 +1,9 @@
 package control
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -14,15 +17,35 @@ func (m *Machine) StoreFloor() memory.Version { return m.floors.Store.Version }
 // or nil. It waits for every member: with a majority, a rolling restart would end the way back by accident.
 // It evicts, since no older process could be served anyway.
 func (m *Machine) RaiseIntoWindow() *wire.Call {
-	f, target := &m.floors.Store, m.binary.EntryFloor()
-	if m.cluster == nil || f.Version >= m.binary.OldestFloor() || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
+	f, call := &m.floors.Store, m.rise()
+	if m.cluster == nil || f.Version >= call.Version || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
 		return nil
 	}
-	mustEndFirst := f.Raise != nil && (f.Raise.Evict || f.Target() != target)
-	if mustEndFirst || m.checkMajorities(target) != nil {
+	due := f.Version < m.binary.OldestFloor() || m.hasAskedForRise()
+	mustEndFirst := f.Raise != nil && (f.Raise.Evict || f.Target() != call.Version) && !m.FenceWouldEndRise()
+	if !due || mustEndFirst || m.checkMajorities(call.Version) != nil {
 		return nil
 	}
-	return &wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: target, Evict: true, By: theUpgrade}
+	return &call
+}
+
+func (m *Machine) rise() wire.Call {
+	return wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: m.binary.EntryFloor(), Evict: true, By: theUpgrade}
+}
+
+// FenceWouldEndRise reports whether an operator's raise is about to enter the window short of the rise, after which
+// nothing would show that one is due. So the rise is asked for first. That is refused, but stays in the audit trail.
+func (m *Machine) FenceWouldEndRise() bool {
+	f, oldest := &m.floors.Store, m.binary.OldestFloor()
+	entersShort := f.Version < oldest && oldest <= f.Target() && f.Target() < m.binary.EntryFloor()
+	return f.State() == wire.Fencing && entersShort && !m.restoring() && !m.hasAskedForRise()
+}
+
+func (m *Machine) hasAskedForRise() bool {
+	details := m.details(m.rise())
+	return slices.ContainsFunc(m.trail, func(e wire.AuditEntry) bool {
+		return e.Action == wire.RaiseFloor && e.By == theUpgrade && bytes.Equal(e.Details, details)
+	})
 }
 
 // WithdrawLowerRaise returns the call that gives up an operator's raise which would stop short of that one, or nil.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -131,6 +133,35 @@ func TestAnUpgradeGoesPastALowerRaiseThatDrains(t *testing.T) {
 		c.until("the raise has ended", func() bool { return c.storeFloor().State == wire.Raised })
 		if got := c.storeFloor(); got.Floor != memory.StoreVersion || got.Proof.From != 5 {
 			t.Errorf("with %d nodes at version 6 the floor has become %s", upgraded, wire.JSON(got))
+		}
+	}
+}
+
+func TestAnUpgradeGoesPastALowerRaiseThatFences(t *testing.T) {
+	for _, test := range []struct {
+		nodes        int
+		restartAgain bool
+	}{{1, false}, {3, false}, {3, true}} {
+		c, target := newClusterAt(t, slices.Repeat([]memory.Version{5}, test.nodes)...), &failingTarget{Bucket: membucket.Bucket{}}
+		c.bucket = target
+		c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+		for _, m := range c.members {
+			m.restartOn(6)
+		}
+		c.wait(5 * time.Second)
+		target.down = true
+		c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 6})
+		if c.wait(5 * time.Second); c.storeFloor().State != wire.Fencing {
+			t.Fatalf("the raise to 6 is %s", c.storeFloor().State)
+		}
+		if test.restartAgain {
+			c.upgrade()
+			c.wait(5 * time.Second)
+		}
+		target.down = false
+		c.upgrade()
+		if c.wait(20 * time.Second); c.storeFloor().Floor != memory.StoreVersion {
+			t.Errorf("%+v: the floor has become %s", test, wire.JSON(c.storeFloor()))
 		}
 	}
 }

@@ -8,8 +8,12 @@ So the cluster got the fence that guesses threads, which the straight rise is me
 **Fix.** Below the window, a leader withdraws any raise that drains and would stop short of its own floor. It logs that before anything else, and alone:
 a command applies its reports before its calls, and the first report of an upgraded node can be what the drain was waiting for.
 
-**Not changed.** Once a raise to 6 is fencing, the cluster is at floor 6 for every purpose, and nodes may be rolling to version 7 with the way back still open. Nothing stored tells that from a stop of all nodes, so the raise to 7 stays the operator's.
+A raise to 6 that is fencing cannot be withdrawn, and once it has ended, nothing stored tells a stop of all nodes from a roll. So while the floor is still 5, a new leader logs no shard's report
+until every node runs its binary and it has asked for floor 7. That call is refused, but stays in the audit trail, from which any later leader knows that the rise is due.
 
-**Cost.** An operator who goes back to the old binary must begin that raise again.
+**Not chosen.** A flag in the leader's memory would be lost at a restart. One that each voter sets as it applies the log would also be set by a replay, and end a later roll's way back.
 
-**Tests.** `TestAnUpgradeGoesPastALowerRaiseThatDrains`. `test_the_straight_rise_goes_past_a_raise_that_is_fencing` is expected to fail.
+**Cost.** An operator who goes back to the old binary must begin a raise that was draining again. One who begins to roll before the raise to 6 has ended may get the straight rise, which evicts old gateways.
+The fence of 6 has guessed threads by then, as on any cluster that has been at floor 6.
+
+**Tests.** `TestAnUpgradeGoesPastALowerRaiseThatDrains`, `TestAnUpgradeGoesPastALowerRaiseThatFences` and `test_the_straight_rise_goes_past_a_raise_that_is_fencing`.

@@ -50,6 +50,9 @@ func (c *Controller) takeCheckIn(from wire.NodeID, in *wire.CheckIn, now time.Du
 			noted.Except = append(noted.Except, news.Leads[i].Shard)
 		}
 		news.Leads = slices.DeleteFunc(news.Leads, func(s wire.ShardReport) bool { return s.Backup.Problem != "" && c.hasRival(from, s.Shard, now) })
+		if c.state.FenceWouldEndRise() {
+			news.Leads = nil // their leaders repeat them
+		}
 		c.queue.AddReport(*news)
 		c.hurry(now)
 	}
