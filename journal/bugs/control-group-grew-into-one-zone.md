@@ -16,7 +16,17 @@ A group that was to grow beside busy nodes could also be ordered to four voters,
 **Cost.** A drain or a replacement of a voter waits while the only nodes in a suitable zone are down, for `--replace-after` at most, or cut off.
 Where two of three zones have one node each, three voters bear less than five did. Both of those nodes must not be lost at once, and while one is down no other voter can reboot and rejoin.
 A tester of the fix showed the second on five nodes, and `TestShardsServeAfterADeathAndARebootAmongUnevenZones` is expected to fail.
-To pass the silent node's seat to the large zone would cure that, but the loss of that zone would then end the group even if the node returned.
+
+**Why that stays.** Call the zones A, B and C, where A has the three nodes. To outlive A, the group must give it fewer seats than B and C together, so it has one voter in each.
+With B's node silent, C can vouch for A's rebooted node only if A and B could commit nothing without C. So B must have been set aside, and the question is who may take it back:
+
+| If | Then |
+|---|---|
+| Only A and C together, or if B's seat passes to A | The loss of A ends the group for good, even when B returns. That is the bug that this rule has fixed. |
+| C may, with B | C's reboot needs B's answer, since an old disk forgets that C has done so. |
+
+A shard escapes this because the control group decides for it. For the control group it takes A's other nodes as witnesses without a vote, which is a new form, and waits for store version 8.
+Until then a stop that `declare-lost` ends is the lesser harm than a restore.
 
 **Tests.** `TestTheControlGroupHasFiveVotersOnlyIfTheyOutliveEachZone` and `TestEveryOrderOfTheControlGroupOutlivesEachZone`.
 The simulator now has uneven zones in one seed of five, judges the voters of each move that was ordered in quiet, and demands that all groups end up spread.

@@ -17,4 +17,8 @@ To lift at once undoes the order at the very reboot that it is for, since a fell
 **Left open.** An order is about a node, and not about one shard. So if the node that reboots shares a shard with the one peer that is still reached,
 the order is lifted for that shard's sake, and the others wait as before. `TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches` is expected to fail.
 
+We tried to keep the order for as long as any shard gets nothing from the node. That test then passed, and `TestASidelinedNodeIsRecalledForAShardThatItCanServe` failed: a shard with a connected majority stopped.
+The two scenes are the same until the third node does or does not come back, so no choice for the whole node is right in both.
+It takes an order for each shard, or a rejoin whose questions another node passes on. Either is a new form, and waits for store version 8.
+
 **Tests.** `TestShardsServeAfterARebootBesideANodeThatIsHalfAlive` and `TestASidelinedNodeIsRecalledForAShardThatItCanServe`.
