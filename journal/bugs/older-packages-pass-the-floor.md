@@ -6,13 +6,18 @@ A tester of the known issues showed two more: version 6's TypeScript package pas
 **Cause.** The gateway knew an old package by two headers that came with version 5, and by the lack of some that proxies add. Its test used copied headers. No binary said which version it was.
 
 **Fix.** Every release has sent `Lethe-Process` and a bare content type. With those, and no store version, a caller counts as an old package if its user agent is missing, or is that of urllib3 or aiohttp.
+A proxy may set the user agent, so the name that every package gives its process by default, `program@host:pid`, counts too.
 
 An old `forget_all_memories` has the same body as the `lethe erase --all` of version 7's first release, which must go on closing. But `lethe mcp` has dated its writes since version 3 and no other command does, and before version 5 no command sent a timeout.
 Such an erase without `close` counts as version 6 too. That binary's other tools send just what version 7's do, and are served. From now on the binary sends its store version, so that the next floor fences it.
 
 **Not chosen.** To close only on `"close": true` would have stopped the released packages from closing, in silence.
 
-**Cost.** A program of its own that sends `Lethe-Process` needs a user agent of its own. A proxy that sets the user agent still hides an old package, since nothing else tells it from any other caller.
+**Cost.** A program of its own that sends `Lethe-Process` needs a user agent of its own, and a name of another form.
+
+**Left open.** Behind such a proxy, an old package with a `process` name sends only what the manual of `8f6e57b7` tells any program to send. To refuse the one is to refuse the other.
+Likewise, a recording server got the same bytes from the `lethe mcp` of versions 6 and 7 for a get, a list and a search, apart from the timeout. Version 7's must be served at floor 7.
+So both wait for store version 8, whose floor can refuse every `lethe` binary that declares no version, and demand one beside `Lethe-Process`.
 
 **Tests.** `test_the_store_floor_fences_just_the_older_packages` and `test_no_released_mcp_closes_its_owner` run each release from the history. The asynchronous clients of versions 1 to 4 need aiohttp, and were run once by hand. `TestAnOldPackageIsKnownByItsHeaders` has their user agent.
-`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` and `test_the_store_floor_fences_every_tool_of_an_old_mcp` show what is left, and are expected to fail.
+`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` has the proxy. `test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name` and `test_the_store_floor_fences_every_tool_of_an_old_mcp` show what is left, and are expected to fail.

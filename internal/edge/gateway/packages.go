@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,7 @@ func isFromPackage(r *http.Request) bool {
 
 // isUndeclaredPackage goes only by what a proxy passes on as it is. Every package has named its process, and sent a bare
 // content type. TypeScript's had no user agent, and before store version 5 Python's had that of urllib3 or aiohttp.
+// Behind a proxy that sets the user agent, only the name that they give a process by default is left.
 func isUndeclaredPackage(r *http.Request) bool {
 	agent := r.UserAgent()
 	if agent == "lethe-python" {
@@ -38,8 +40,12 @@ func isUndeclaredPackage(r *http.Request) bool {
 	if r.Header[api.HeaderProcess] == nil || r.Header.Get("Content-Type") != "application/json" {
 		return false
 	}
-	return agent == "" || strings.HasPrefix(agent, "python-urllib3/") || strings.Contains(agent, " aiohttp/")
+	hasTheirAgent := agent == "" || strings.HasPrefix(agent, "python-urllib3/") || strings.Contains(agent, " aiohttp/")
+	return hasTheirAgent || defaultProcessName.MatchString(r.Header.Get(api.HeaderProcess))
 }
+
+// defaultProcessName is program@host:pid.
+var defaultProcessName = regexp.MustCompile(`@[^@:]+:\d+$`)
 
 // isOldForgetAll knows the forget_all_memories of a `lethe mcp` before store version 7, which means to clear its owner
 // and would now close them. Such a binary declares no store version, but only `lethe mcp` dates its writes,
@@ -63,7 +69,7 @@ func (c *call) explainOldPackage(err error) error {
 		return nil
 	}
 	return memory.Errorf(memory.BelowFloor, "%s. That is the version of its Python or TypeScript package, or of its lethe binary: install version 0.%d. "+
-		"Any other caller must send a User-Agent of its own, and not that of urllib3 or aiohttp", message, memory.StoreVersion)
+		"Any other caller must send a User-Agent of its own, and not that of urllib3 or aiohttp, and no Lethe-Process like program@host:pid", message, memory.StoreVersion)
 }
 
 // saysPart reports whether each erase of a part of a conversation in a request's body says so.

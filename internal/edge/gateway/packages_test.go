@@ -24,6 +24,10 @@ func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
 		ours + "; charset=utf-8":                                          memory.StoreVersion, // a library that adds no header of its own
 		ours + "|User-Agent: curl/8.5.0":                                  memory.StoreVersion,
 		"Lethe-Process: web-1":                                            memory.StoreVersion,
+
+		"Lethe-Process: app.py@web-1:4711|Content-Type: application/json|User-Agent: edge-proxy": 6,
+		"Lethe-Process: lethe-cli@web-1|Content-Type: application/json|User-Agent: edge-proxy":   memory.StoreVersion,
+		"Lethe-Process: 10.0.0.1:8080|Content-Type: application/json|User-Agent: curl/8.5.0":     memory.StoreVersion,
 	} {
 		r := &http.Request{Header: http.Header{}}
 		for header := range strings.SplitSeq(headers, "|") {

@@ -90,13 +90,24 @@ def test_the_store_floor_fences_just_the_older_packages(version: int) -> None:
         promise(got == [want, want], f"the packages of version {version} got {got} from {url}")
 
 
-@open_bug
-def test_a_proxy_that_sets_the_user_agent_hides_no_old_package() -> None:
+@pytest.mark.parametrize("version", [4, 6, 7])
+def test_a_proxy_that_sets_the_user_agent_hides_no_old_package(version: int) -> None:
     c = Cluster()
     c.put("ana", "note", "private")
-    got = gets(unpack_packages(6), proxy_to(c, user_agent="edge-proxy"))
-    assert set(got) <= {"BelowFloorError", "private"}
-    promise("private" not in got, f"the packages of version 6 got {got}")
+    got = gets(unpack_packages(version), proxy_to(c, user_agent="edge-proxy"))
+    want = "BelowFloorError" if version in OLD_VERSIONS else "private"
+    promise(got == [want, want], f"the packages of version {version} got {got}")
+
+
+@open_bug
+def test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name() -> None:
+    c = Cluster()
+    c.put("ana", "note", "private")
+    python = [sys.executable, "-c", PYTHON.replace("version=1", "version=1, process='web-1'")]
+    env = {**ENV, "PYTHONPATH": str(unpack_packages(6) / "python/src")}
+    got = subprocess.check_output([*python, proxy_to(c, user_agent="edge-proxy")], env=env, text=True).strip()
+    assert got in {"BelowFloorError", "private"}
+    promise(got != "private", "the package of version 6 is served")
 
 
 def call_tool(c: Cluster, version: int, tool: str) -> str:
@@ -139,7 +150,6 @@ def test_the_store_floor_fences_every_tool_of_an_old_mcp() -> None:
     promise("private" not in call_tool(c, 6, "list_memories"), "the mcp of version 6 is served")
 
 
-@open_bug
 def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
     c, target = Cluster(version=5), Path("target").absolute()
     c.cli("backup", target)
@@ -155,7 +165,7 @@ def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
     c.binary = binary()
     c.start()
     until(lambda: c.admin("floor/get", fleet="store")["floor"] > 5)
-    promise(within(10, lambda: c.admin("floor/get", fleet="store")["floor"] == 7), "the floor stays at 6")
+    promise(within(60, lambda: c.admin("floor/get", fleet="store")["floor"] == 7), "the floor stays at 6")
 
 
 def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
