@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
@@ -62,15 +61,5 @@ func TestARekeyGivesWayAtOnceAndComesBackSlowly(t *testing.T) {
 	}
 	if share := after(8*time.Second, 0); share != 3.0/8 {
 		t.Errorf("in the end it has %v", share)
-	}
-}
-
-func TestNoBatchOutrunsAVotersAllowance(t *testing.T) {
-	p := admit.NewPacer()
-	p.Applied(admit.Rekey, admit.Unhurried, 100, time.Millisecond, 0, time.Millisecond)
-	p.Allows(1, 500_000)
-	p.Allows(2, 4_000)
-	if alone, withBusy := p.AllowedRows([]wire.NodeID{1, 3}), p.AllowedRows([]wire.NodeID{1, 2}); alone != 25_000 || withBusy != 200 {
-		t.Errorf("a batch may have %d rows, and %d with a busy voter", alone, withBusy)
 	}
 }

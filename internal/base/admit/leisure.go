@@ -22,7 +22,7 @@ const (
 	writtenBack = 2
 	// An entry costs the same whatever it carries, and puts wait behind it.
 	batchWork = 2 * time.Millisecond
-	batchRows = 1024
+	batchRows = 2048
 )
 
 // An Allowance is how much of a node one leader's re-key may take, in millionths of a core.
@@ -70,17 +70,15 @@ func (p *Pacer) AllowedAt(voters []wire.NodeID) (at time.Duration) {
 	return at
 }
 
-// AllowedRows returns the most that one batch may have. A rest has its limit, so more would outrun some voter's Allowance.
-func (p *Pacer) AllowedRows(voters []wire.NodeID) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+// coresAllowed returns the least Allowance among some voters, and at most the one core that applies a batch.
+func (p *Pacer) coresAllowed(voters []wire.NodeID) float64 {
 	least := Allowance(wholeAllowance)
 	for _, id := range voters {
 		if v, told := p.voters[id]; told {
 			least = min(least, v.allowance)
 		}
 	}
-	return int(scale(LongestRest, float64(least)/wholeAllowance) / max(p.workOf(1), 1))
+	return float64(least) / wholeAllowance
 }
 
 // workOf is what so many rows cost each voter.
@@ -99,13 +97,17 @@ func (p *Pacer) Charge(voters []wire.NodeID, rows int, now time.Duration) {
 	}
 }
 
-// RekeyRows is Rows for a re-key, whose batches are as large as puts can wait behind.
-func (p *Pacer) RekeyRows(least int, now time.Duration) int {
-	rows := p.Rows(Rekey, Unhurried, least, now)
+// RekeyRows returns the size of a re-key's next batch, in one of so many shards that the node leads and that have work left.
+// A shard has only one batch under way. So where the log is slow and few shards are left, batches grow until they use the Allowance.
+func (p *Pacer) RekeyRows(least int, voters []wire.NodeID, shards int) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ch := &p.chores[Rekey]; ch.perRow > 0 {
-		rows = max(rows, min(int(batchWork/ch.leastPerRow), 2*ch.rows, batchRows))
+	ch, cores := &p.chores[Rekey], p.coresAllowed(voters)
+	if ch.begin(least); ch.perRow == 0 {
+		return least
 	}
-	return rows
+	perRow := p.workOf(1)
+	wanted := max(batchWork/ch.leastPerRow, scale(ch.queues, cores/float64(shards))/perRow)
+	allowed := scale(LongestRest, cores) / perRow // more would outrun it, since a rest has its limit
+	return max(min(int(wanted), int(allowed), 2*ch.rows, batchRows), least)
 }

@@ -45,3 +45,31 @@ func TestABusyVoterSlowsARekeyOnlyInItsOwnShards(t *testing.T) {
 		t.Errorf("the shards logged %v batches", batches)
 	}
 }
+
+func TestARekeysBatchesUseTheAllowanceButDoNotOutrunIt(t *testing.T) {
+	const ms, perRow = time.Millisecond, 10 * time.Microsecond
+	for name, c := range map[string]struct {
+		queues       time.Duration
+		allowance    admit.Allowance
+		shards, rows int
+	}{
+		"the log is quick":          {2 * ms, 500_000, 1, 200},
+		"it is slow":                {40 * ms, 500_000, 1, 1000},
+		"but other shards go on":    {40 * ms, 500_000, 8, 200},
+		"but a voter is busy":       {40 * ms, 2_000, 1, 100},
+		"it has nearly stood still": {900 * ms, 500_000, 1, 2048},
+	} {
+		p, now, rows := admit.NewPacer(), time.Hour, 0
+		p.Allows(2, c.allowance)
+		for range 8 {
+			rows = p.RekeyRows(64, []wire.NodeID{1, 2}, c.shards)
+			work := time.Duration(rows) * perRow
+			p.Logged(admit.Rekey, admit.Unhurried, rows, now)
+			p.Applied(admit.Rekey, admit.Unhurried, rows, work, now, now+c.queues+work)
+			now += c.queues + work
+		}
+		if rows != c.rows {
+			t.Errorf("%s: a batch has %d rows, want %d", name, rows, c.rows)
+		}
+	}
+}

@@ -191,10 +191,7 @@ func (p *Pacer) Rows(c Chore, u Urgency, usual int, now time.Duration) (rows int
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	ch := &p.chores[c]
-	if ch.usual != usual {
-		ch.usual, ch.rows = usual, 0
-	}
-	switch {
+	switch ch.begin(usual); {
 	case ch.perRow == 0:
 	case u == Late:
 		rows = min(int(min(lateWeight*ch.queues, lateWork)/ch.perRow), lateRows)
@@ -202,6 +199,13 @@ func (p *Pacer) Rows(c Chore, u Urgency, usual int, now time.Duration) (rows int
 		rows = min(int(scale(ch.queues, p.share(c, u, now))/ch.perRow), ch.rows+usual/growthSteps, MaxGrowth*usual)
 	}
 	return max(rows, usual)
+}
+
+// begin forgets the size of the last batch, if that was of another kind.
+func (ch *chore) begin(usual int) {
+	if ch.usual != usual {
+		ch.usual, ch.rows = usual, 0
+	}
 }
 
 // Logged takes note of a batch that has begun.

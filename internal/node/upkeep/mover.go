@@ -36,13 +36,18 @@ func (k *Keeper) Rekeying() bool { return len(k.mover.leaders) > 0 }
 
 // Allowance is what the node tells a leader. That goes by its shards here, and is enough for one that it may yet get.
 func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowance {
-	var its float64
-	for _, id := range k.mover.leaders {
+	its, all := k.mover.ledBy(leader), max(len(k.mover.leaders), 1)
+	return k.cfg.Pacer.Allowance(k.rekeyCores()*float64(its)/float64(all), now)
+}
+
+// ledBy counts a leader's shards here that have work left, and returns at least one.
+func (m *mover) ledBy(leader wire.NodeID) (shards int) {
+	for _, id := range m.leaders {
 		if id == leader {
-			its++
+			shards++
 		}
 	}
-	return k.cfg.Pacer.Allowance(k.rekeyCores()*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
+	return max(shards, 1)
 }
 
 // rekeyCores is what a node at leisure gives a re-key: half of its cores beyond two, and at least one.
@@ -115,7 +120,7 @@ func (r *Replica) logBatch(rows, rate int, now time.Duration) bool {
 	k, m, voters := r.keeper, &r.keeper.mover, r.group.Replica().Voters
 	least := rows
 	if k.cfg.Pacer.Drag(now, voters...) == 0 {
-		rows = min(k.cfg.Pacer.RekeyRows(rows, now), max(k.cfg.Pacer.AllowedRows(voters), least))
+		rows = k.cfg.Pacer.RekeyRows(least, voters, m.ledBy(k.cfg.ID))
 	}
 	if rate > 0 {
 		rows = min(rows, max(least, int(float64(rate)*max(m.took, batchSpans).Seconds())), max(rate, barrier.RowsBeforeProof+1))

@@ -111,7 +111,7 @@ var progressBugs = []bug{
 	{
 		name: "rekey-starves", promise: check.Available,
 		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/upkeep/mover.go", `k.cfg.Pacer.RekeyRows(rows, now)`, `rows + 0`}},
+		edits:   []edit{{"node/upkeep/mover.go", `k.cfg.Pacer.RekeyRows(least, voters, m.ledBy(k.cfg.ID))`, `least`}},
 		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
 	},
 	{
