@@ -60,3 +60,17 @@ func TestASweepKeepsItsShareOfASaturatedCluster(t *testing.T) {
 		t.Errorf("%d keys are left", keys)
 	}
 }
+
+// At one leader's default pace the rows would need 2.5 s.
+func TestTheLastShardOfARekeyHasThePaceOfAllItsVoters(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := newSaturatedCluster(t)
+	c.syncTakes = time.Millisecond
+	c.until("the rows move", func() bool { return c.call(moveNotes).Migration.State == wire.Moving })
+	began := c.now
+	c.until("the rows are moved", c.notesMoved)
+	if took := c.now - began; took < 800*time.Millisecond || took > 2*time.Second {
+		t.Errorf("the move took %v", took)
+	}
+}

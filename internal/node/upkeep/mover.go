@@ -27,8 +27,9 @@ type mover struct {
 	ahead      map[wire.GroupID]shard.Lookahead // of each shard's last inspection
 
 	// As of the last tick:
-	leaders []wire.NodeID // one for each shard here that has work left
-	portion float64       // the shards that the node leads, over those that it would if all led alike
+	leaders     []wire.NodeID // one for each shard here that has work left
+	portion     float64       // the shards that the node leads, over those that it would if all led alike
+	portionLeft float64       // the same, among those that have work left
 }
 
 // Rekeying reports whether a migration has work left in some shard here.
@@ -60,17 +61,20 @@ func (k *Keeper) shareOutRekey(now time.Duration) {
 	if slices.ContainsFunc(replicas, (*Replica).migrating) {
 		replicas = k.replicas // only then does the portion count
 	}
-	var led, due float64
+	var led, due, dueLeft float64
 	for r := range shardsAmong(replicas) {
-		leader := r.group.Replica().Leader(now)
-		if due += 1 / float64(len(r.group.Replica().Voters)); leader == k.cfg.ID {
+		leader, chance := r.group.Replica().Leader(now), 1/float64(len(r.group.Replica().Voters))
+		if due += chance; leader == k.cfg.ID {
 			led++
 		}
 		if r.shard.State().Migrating() {
-			m.leaders = append(m.leaders, leader)
+			m.leaders, dueLeft = append(m.leaders, leader), dueLeft+chance
 		}
 	}
-	m.portion = led / max(due, 1)
+	m.portion, m.portionLeft = led/max(due, 1), 1
+	if dueLeft > 0 {
+		m.portionLeft = float64(m.ledBy(k.cfg.ID)) / dueLeft
+	}
 	k.cfg.Pacer.Allows(k.cfg.ID, k.Allowance(k.cfg.ID, now))
 }
 
@@ -110,7 +114,8 @@ func (k *Keeper) pace(order *wire.MigrationOrder, now time.Duration) int {
 	// Where leaders have gathered, the node has the pace of those that have given them up too.
 	portion := max(k.mover.portion, 1)
 	if order.RowsPerSecond == 0 {
-		return k.cfg.Pacer.RekeyPace(portion, now)
+		// By default it also has the pace of those that have ended, so the last shard's voters work as all did before.
+		return k.cfg.Pacer.RekeyPace(max(portion, k.mover.portionLeft), now)
 	}
 	return int(float64(order.RowsPerSecond) * portion)
 }
