@@ -30,7 +30,7 @@ func (n *Node) tellPacer(now time.Duration) {
 	n.pacer.Observe(admit.Signs{
 		Requests: served - min(d.served, served), Delayed: d.count.Swap(0), Sync: n.syncWait(now), DiskBehind: n.store.Crowded(),
 		Rekeying: n.keeper.Rekeying(), Noticed: d.noticed.Swap(0), Followed: d.followed, CoreWait: time.Duration(d.coreWait.Swap(0)),
-		MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/8, mostRewriting),
+		RekeyEnding: n.keeper.RekeyEnding(), MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/8, mostRewriting),
 	}, now)
 	d.served, d.followed = served, 0
 	if n.cfg.CoreWait != nil && n.keeper.Rekeying() {

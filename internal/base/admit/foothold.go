@@ -32,6 +32,8 @@ func (p pressure) showsIn(s *Signs) bool {
 var (
 	uneasy     = pressure{10, time.Millisecond}    // the foothold is at most leastShare
 	distressed = pressure{4, 2 * time.Millisecond} // it shrinks
+	// Toward its end the other nodes of a machine have mostly done. What then keeps the cores busy is not the re-key, so only calls count.
+	distressedAtEnd = pressure{distressed.delayedPart, math.MaxInt64}
 )
 
 // A foothold is the share that a re-key keeps when it has no leisure.
@@ -50,9 +52,13 @@ func (f *foothold) observe(s *Signs, elapsed time.Duration) {
 	f.followed = signsKept*f.followed + float64(s.Followed)
 	f.coreWait = scale(f.coreWait, signsKept) + scale(s.CoreWait, 1-signsKept)
 
+	distress := distressed
+	if s.RekeyEnding {
+		distress = distressedAtEnd
+	}
 	grown := f.share * math.Exp2(float64(elapsed)/float64(footholdDoublesIn))
 	switch {
-	case f.feels(distressed) && distressed.showsIn(s): // or one stall would count for as long as it is remembered
+	case f.feels(distress) && distress.showsIn(s): // or one stall would count for as long as it is remembered
 		f.share = max(min(f.share, leastShare)*footholdKept, leastFoothold)
 	case f.feels(uneasy), !s.Rekeying:
 		f.share = min(grown, leastShare)

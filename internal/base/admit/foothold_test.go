@@ -24,6 +24,8 @@ func TestARekeyWithoutLeisureKeepsWhatCallsCanBear(t *testing.T) {
 		"all of very few are":         {admit.Signs{Requests: 1, Delayed: 1}, 3.0 / 8, false},
 		"a leader is starved":         {admit.Signs{Requests: 100, CoreWait: 3 * time.Millisecond}, 1.0 / 64, true},
 		"a follower is":               {admit.Signs{Followed: 10, CoreWait: 3 * time.Millisecond}, 1.0 / 64, true},
+		"it is at the re-key's end":   {admit.Signs{Followed: 10, CoreWait: 3 * time.Millisecond, RekeyEnding: true}, 1.0 / 8, false},
+		"many are delayed at its end": {admit.Signs{Requests: 100, Delayed: 30, RekeyEnding: true}, 1.0 / 64, true},
 		"a node that nobody wants is": {admit.Signs{CoreWait: 3 * time.Millisecond}, 1, false},
 	} {
 		c.signs.Rekeying = true

@@ -75,6 +75,7 @@ type Signs struct {
 
 	// Only a re-key gives way to these.
 	Rekeying    bool          // some shard here has work left
+	RekeyEnding bool          // but few have
 	Noticed     uint64        // requests that waited for over NoticedWait
 	Followed    uint64        // writes that it has applied for other leaders
 	CoreWait    time.Duration // of a thread that is ready to run, on average

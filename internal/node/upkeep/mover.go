@@ -17,6 +17,8 @@ const (
 	batchSpans = 100 * time.Millisecond
 	// So many rows are inspected for each that the pace lets move.
 	inspectedPerRow = 32
+	// A migration is ending on a node once at most one replica in so many has work left.
+	endingPart = 6
 )
 
 type mover struct {
@@ -34,6 +36,11 @@ type mover struct {
 
 // Rekeying reports whether a migration has work left in some shard here.
 func (k *Keeper) Rekeying() bool { return len(k.mover.leaders) > 0 }
+
+// RekeyEnding reports whether it has ended in nearly all, as it does while a very large owner is left.
+func (k *Keeper) RekeyEnding() bool {
+	return k.Rekeying() && len(k.mover.leaders)*endingPart <= len(k.replicas)
+}
 
 // Allowance is what the node tells a leader. That goes by its shards here, and is enough for one that it may yet get.
 func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowance {
