@@ -16,8 +16,9 @@ import (
 
 // screen catches every repeat, also one whose first attempt has yet to apply.
 func (w *Write) screen(time.Duration) Verdict {
-	// A put into a thread is judged by the re-keys, so it must know of one that is in the log.
-	if s := w.shard; w.wire().JoinsThreads() && s.log.AwaitLast(isMigrationOrder, func() { s.Loop.Post(w.Run) }) {
+	// A touch, or a put into a thread, is judged by the re-keys, so it must know of one that is in the log.
+	judgedByRekeys := w.wire().JoinsThreads() || shard.MayTouch(w.wire())
+	if s := w.shard; judgedByRekeys && s.log.AwaitLast(isMigrationOrder, func() { s.Loop.Post(w.Run) }) {
 		return Wait
 	}
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {

@@ -245,6 +245,14 @@ func TestAPutIntoAThreadIsJudgedByTheReKeyAheadOfIt(t *testing.T) {
 	}
 }
 
+func TestATouchWaitsForTheReKeyAheadOfIt(t *testing.T) {
+	l, touch := newLeader(t), put
+	touch.Kind, touch.Value, l.migrates = wire.Touch, nil, true
+	if l.send(1, touch); len(l.log) != 0 || len(l.awaiting) != 1 {
+		t.Errorf("%d writes are logged behind the order, and %d wait", len(l.log), len(l.awaiting))
+	}
+}
+
 func TestARepeatIsNeverRefusedForRoom(t *testing.T) {
 	l := newLeader(t)
 	first := l.send(1, put)

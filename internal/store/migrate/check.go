@@ -84,6 +84,15 @@ func (p *pass) check(o *barrier.Owner, from uint64) uint64 {
 	})
 }
 
+// Collides says, in words that hold no name, if the leader's check would count a record as in the way.
+func Collides(m *rekey.Mapping, o *barrier.Owner, live barrier.Live) (problem string) {
+	c := checker{mapping: m, strict: true, found: new(Finding), threads: new(o.Threads().With(m))}
+	if c.vet(o, live); c.found.Collision == nil {
+		return ""
+	}
+	return c.found.Collision.Reason
+}
+
 type checker struct {
 	mapping *rekey.Mapping
 	strict  bool

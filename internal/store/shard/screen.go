@@ -28,7 +28,11 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 		if err != nil {
 			return Outcome{}, err
 		}
-		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkFindable(req), otherModel); refusal != nil {
+		inTheWay, err := st.checkTouches(place, req)
+		if err != nil {
+			return Outcome{}, err
+		}
+		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkFindable(req), otherModel, inTheWay); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 		outcome.Forgotten = outcome.Response != nil

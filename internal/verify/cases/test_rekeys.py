@@ -4,7 +4,6 @@ from harness import Cluster, record, until
 from verdict import open_bug, promise
 
 
-@open_bug
 def test_a_touch_hides_no_collision_from_a_rekeys_check() -> None:
     c = Cluster(shards=1)
     c.put("ana", "chats/trip/messages/1", ttl=3600, expires_with=["chats", "trip"])
