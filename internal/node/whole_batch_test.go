@@ -114,6 +114,23 @@ func TestErasesGoOnWhileIncrementsFail(t *testing.T) {
 	c.restores(target, 1)
 }
 
+func TestNoEraseWaitsForParcelsThatAreKnownToBeSlow(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	c.setLag(1)
+	target.beforeGet = func(name string) {
+		if strings.HasSuffix(name, "/deleted") {
+			c.now += 1200 * time.Millisecond
+		}
+	}
+	c.do(put("slow", time.Hour))
+	c.wait(3 * time.Second)
+	c.setLag(60)
+	writes := target.writes
+	if c.doBatch(put("new", time.Hour), eraseKey("old")); target.writes != writes {
+		t.Error("the erase has waited for a parcel")
+	}
+}
+
 func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
 	c, target := newClusterWithOldMemory(t, 1)
 	before := maps.Clone(target.Bucket)

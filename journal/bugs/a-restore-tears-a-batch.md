@@ -15,9 +15,11 @@
 | Only delay the confirmation | Under load some batch is always between its notes and its increment. |
 | Have every erase wait | Most erases follow no write of their owner, and one of a whole owner spares none. |
 
-**Cost.** Such an erase waits for a parcel, and so do the shard's next ones. A node sends one parcel at a time, which bounds the requests.
+**What failed first.** An erase first waited for up to 2 s, however slow the last parcel had been. At 300 ms a request, that passed the 3 s after which epochs are lowered, and a handle's turns were dropped.
 
-**What is left.** Erases come first. If a parcel fails or takes 2 s, or the increments have a gap, the mark goes without them, and the status soon says that writes are late. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
+**Cost.** Such an erase waits for a parcel, and so do the shard's next ones. With 30 ms to S3 its median was 0.44 s against 0.17, in one run on busy cores. Other erases took as long as before. A node sends one parcel at a time, which bounds the requests.
+
+**What is left.** Erases come first. If a parcel fails or takes over 1 s, or the increments have a gap, the mark goes without them. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
 
 **A repair needs store version 8.** The survivor would have to replay the lost increments. Only a new effect of the repair's entry can do that: a put would give new revisions and epochs and pass the checks of a new write, and a restore's load adopts rows into an empty shard but ends none. To refuse such a repair would refuse most under load, for a restore that takes hours.
 

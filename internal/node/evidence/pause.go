@@ -13,7 +13,7 @@ import (
 // A target that is away ends no shipment, and so delays no erase from hiding its memories.
 
 const (
-	slowShipment = wire.MaxValidity / 2 // a shorter wait fits the longer validity that a repeat asks for
+	slowShipment = wire.MaxValidity * 4 / 5 // a shorter wait fits the longest validity, which the repeats reach
 	erasesPause  = 250 * time.Millisecond
 
 	// LongestEraseDelay bounds the wait of one erase.

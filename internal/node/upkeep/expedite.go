@@ -9,10 +9,11 @@ import (
 )
 
 // A shipment of evidence waits for the writes of the owners that it erases from; backup/unmarked.go says why.
-// But erases must go on while increments cannot. So one wait that fails ends all, until those writes have arrived.
+// But erases must go on while increments cannot. So one wait that fails ends all, until those writes
+// have arrived, and none begins while parcels take longer than it could last.
 
 const (
-	expeditePatience = 2 * time.Second
+	expeditePatience = time.Second // an erase waits for 3 s in all, and perhaps for two shipments
 	// A shipment of more erases waits for all changes, which is cheaper than to search them for each.
 	maxSearchedErases = 16
 )
@@ -38,7 +39,7 @@ func (r *Replica) Expedite(upTo memory.Time, then func()) {
 // AwaitedWrites returns the end of the last run that a shipment must wait for, or zero.
 func (r *Replica) AwaitedWrites(s *backup.Shipment) memory.Time {
 	o := &r.owing
-	if len(o.runs) == 0 || o.heldAfter < o.expedited {
+	if len(o.runs) == 0 || o.heldAfter < o.expedited || r.keeper.sender.took > expeditePatience {
 		return 0
 	}
 	erased, err := s.Erased(r.shard.State().Rules().Hasher)

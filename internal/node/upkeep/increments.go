@@ -40,6 +40,7 @@ type sender struct {
 	sending memory.Time   // the present that names the parcel on its way, or zero
 	sentAt  time.Duration // of the last, or zero if the next need not wait
 	failure error         // of the last
+	took    time.Duration // the last that has arrived
 	leaving bool          // the node is about to stop
 
 	arrived   wire.Dispatch // the last parcel that did, which stays unbundled
@@ -232,7 +233,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		more = more || r.owing.ready(len(some), r.shard.State())
 	}
 	s.sending, s.sentAt = present, now
-	nonce := k.cfg.Random.Uint64()
+	began, nonce := now, k.cfg.Random.Uint64()
 	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
 	k.recallBookmark()
 	previous, recalled, lapsed := s.arrived, s.recalled, false
@@ -258,7 +259,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		if s.sending, s.failure = 0, err; err != nil {
 			return
 		}
-		if lapsed {
+		if s.took = now - began; lapsed {
 			k.node.Lapsed()
 		}
 		s.arrived, s.arrivedAt, s.recalled = sent, present, false
