@@ -50,8 +50,8 @@ func TestAPlannedStopOfAllNodesNeedsNoPatch(t *testing.T) {
 			c.setLag(1)
 			c.wait(time.Second) // the note of this parcel is saved, and that of the next is not due
 			c.do(put("waiting", time.Hour))
-			c.wait(time.Second)
 		}
+		c.wait(time.Second) // until the followers have applied it, and so lose it too
 		leader := c.leader()
 		for _, m := range c.members {
 			if m != leader {
