@@ -61,6 +61,7 @@ func (c *Call) mayAsk(g *group) bool {
 	}
 	if d.rested = d.waits; d.waits {
 		c.seat.leave()
+		c.intake.leave()
 		c.tried, c.next, c.waiting = c.tried[:0], c.nextLook(), true
 	}
 	return !d.waits

@@ -70,6 +70,7 @@ type Call struct {
 	place    memory.Hash // the owner's, at the latest attempt
 	follows  kind        // of the read whose sequel it is, if any
 	seat     seat
+	intake   intakePlace
 	counted  admit.Ticket // among all of the process
 	stranded bool         // it has met a silent shard, and counts among such calls instead
 
@@ -144,6 +145,9 @@ func (c *Call) Poll() (done bool) {
 		if c.done {
 			break
 		}
+		if c.tendIntake(); c.done {
+			break
+		}
 		switch c.timePlace(); {
 		case s.closed.Load() && !c.ownCall:
 			c.fail(memory.Errorf(memory.Unavailable, "the client has been closed"))
@@ -190,7 +194,7 @@ func (c *Call) readClock() {
 }
 
 func (c *Call) attempt() {
-	if c.queued() && c.scouting.found == "" {
+	if c.noteDeafness(); c.queued() && c.scouting.found == "" {
 		c.sendScouts(c.flights[0].group)
 		c.next, c.waiting = c.now+c.seat.lane.silentIn(c.now), false
 		return
@@ -215,7 +219,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if !c.mayAsk(g) || !c.mayCatchUp(g) || !c.affords(address) || !c.seated(address) {
+	if !c.mayAsk(g) || !c.mayCatchUp(g) || !c.affords(address) || !c.mayTakeIn() || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -229,6 +233,7 @@ func (c *Call) attempt() {
 	}
 
 	c.attempts++
+	c.intake.paid = false
 	frame, done := c.nextAttempt()
 	_, data := c.job.(*dataJob)
 	if c.scouting.needed, c.scouting.found = data && c.writes && len(frame) > largeBytes, ""; c.scouting.needed {
@@ -304,6 +309,7 @@ func (c *Call) receiveAll() {
 			c.failover.broken = ""
 		}
 		if a.err == nil {
+			c.session.intake.heard.note(c.now)
 			a.err = c.job.receive(c, f, a.reply)
 		}
 		if f.address == c.seat.address {
@@ -422,6 +428,7 @@ func mayFollowSuccess(code memory.Code) bool {
 
 func (c *Call) end(err *memory.Error) {
 	c.seat.leave()
+	c.intake.leave()
 	c.stopAsking()
 	c.leaveBacklog()
 	c.leaveStranded()

@@ -76,10 +76,10 @@ func (c *Call) awaitLeader() {
 	}
 }
 
-// lateValidity is for a read that has waited for a leader, and so may meet a queue of others that have.
+// lateValidity is for a read that may meet a queue: at the intake, or of others that have waited for a leader as it has.
 func (c *Call) lateValidity() time.Duration {
-	if !c.arrears.delayed || c.spent < backlogAfter {
-		return 0
+	if c.session.intake.narrow.Load() || c.arrears.delayed && c.spent >= backlogAfter {
+		return wire.MaxValidity
 	}
-	return wire.MaxValidity
+	return 0
 }

@@ -296,6 +296,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		c.end(errLateRepeat)
 		return nil
 	}
+	if c.demand.kind == shortRead {
+		c.gaugeIntake(f, response.Waited)
+	}
 	j.withheld = nil // a follow-up may pass the fence
 	if slices.ContainsFunc(c.flights, func(other flight) bool { return other.address != f.address }) {
 		c.session.suspectMap(unreachableMapGap) // it names all the nodes that have gone silent

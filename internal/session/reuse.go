@@ -28,7 +28,7 @@ func (s *Session) newJob(wake func()) *dataJob {
 // reply, which the next call would take for its own.
 func (c *Call) Release() {
 	j, data := c.job.(*dataJob)
-	if !data || !c.done || c.err != nil || c.attempts != 1 || c.scouting.needed || c.seat.waited || c.arrears.delayed || cap(c.first.frame) > keptFrameBytes || cap(j.results) > keptResults {
+	if !data || !c.done || c.err != nil || c.attempts != 1 || c.scouting.needed || c.seat.waited || c.intake.waited || c.arrears.delayed || cap(c.first.frame) > keptFrameBytes || cap(j.results) > keptResults {
 		return
 	}
 	s, stripe, first, results := c.session, c.stripe, c.first, j.results

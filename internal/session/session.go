@@ -74,6 +74,7 @@ type Session struct {
 	clock    clusterClock
 	link     linkSpeed
 	lanes    lanes
+	intake   intake
 	retries  admit.Budget
 	sequels  sequels
 	backlog  backlog
@@ -109,6 +110,7 @@ func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	s := &Session{config: config, host: host, chores: never, released: new(sync.Pool)}
 	s.calls = admit.NewGate(admit.Config{Now: host.Elapsed, Limit: maxCalls, OwnerShare: 0.5, TenantShare: 0.625})
+	s.intake.open(host.Elapsed)
 	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s

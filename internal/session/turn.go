@@ -87,6 +87,11 @@ func (c *Call) takeSeat(address string) (taken bool) {
 	if c.follows != ungated { // it goes first, and is not shed
 		work.Class = admit.Control
 	}
+	return s.enter(c, work)
+}
+
+// enter queues the call at the seat's lane unless it reports true.
+func (s *seat) enter(c *Call, work admit.Work) (taken bool) {
 	if s.ticket, taken = s.lane.TryEnter(work); taken {
 		return true
 	}
