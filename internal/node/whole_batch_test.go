@@ -144,6 +144,18 @@ func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
 	}
 }
 
+func TestARestoreHasAMovedMemoryThoughIncrementsFail(t *testing.T) {
+	if openbug.Reproduces(t, "a restore has no memory") {
+		return
+	}
+	c, target := newClusterWithOldMemory(t, 1)
+	target.refuses = true
+	c.leader().exchange(c.request(put("new", time.Hour), eraseKey("old"))) // it may pass or be refused
+	if c.tallyOf(target).Restored == 0 {
+		t.Error("a restore has no memory")
+	}
+}
+
 func TestARepairKeepsAMovedMemory(t *testing.T) {
 	if openbug.Reproduces(t, `a get of "new" finds 0 records`) {
 		return

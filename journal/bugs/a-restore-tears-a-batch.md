@@ -19,8 +19,8 @@
 
 **Cost.** Such an erase waits for a parcel, and so do the shard's next ones. With 30 ms to S3 its median was 0.44 s against 0.17, in one run on busy cores. Other erases took as long as before. A node sends one parcel at a time, which bounds the requests.
 
-**What is left.** Erases come first. If a parcel fails or takes over 1 s, or the increments have a gap, the mark goes without them. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
+**What is left.** Erases come first. If a parcel fails or takes over 1 s, or the increments have a gap, the mark goes without them. A journal has one order, so to hold that batch back would hold up every later erase of its shard, and a full target must not stop those. To refuse such batches on arrival would miss the first, and stop all compactions. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
 
 **A repair needs store version 8.** The survivor would have to replay the lost increments. Only a new effect of the repair's entry can do that: a put would give new revisions and epochs and pass the checks of a new write, and a restore's load adopts rows into an empty shard but ends none. To refuse such a repair would refuse most under load, for a restore that takes hours.
 
-**Tests.** `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost` restores the target as it was after each write. `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` runs real processes. `TestARepairKeepsAMovedMemory` is expected to fail.
+**Tests.** `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost` restores the target as it was after each write. `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` runs real processes. `TestARepairKeepsAMovedMemory` and `TestARestoreHasAMovedMemoryThoughIncrementsFail` are expected to fail.
