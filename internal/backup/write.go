@@ -51,25 +51,30 @@ func NewWriter(backup memory.Time, r packed.Reader, compiled *barrier.Rules, rul
 	}
 }
 
-// Step writes one chunk, and reports whether it was the last. After an error the
-// Writer is of no more use. The part counts only if the snapshot closes well.
-func (w *Writer) Step(b Bucket) (done bool, err error) {
+// Step writes up to so many chunks, and reports whether they were the last. Each takes several requests in a row,
+// so they go side by side. After an error the Writer is of no more use. The part counts only if the snapshot closes well.
+func (w *Writer) Step(b Bucket, chunks int) (done bool, err error) {
 	if len(w.index.Chunks) == 0 { // or each try of a cluster that has lost the target would leave a placeholder
 		if err := w.fence.check(b); err != nil {
 			return false, err
 		}
 	}
-	w.began, w.chunk = true, w.chunk[:0]
-	if done = w.fill(); w.view.Err() != nil {
-		return false, w.view.Err()
+	w.began = true
+	var creations []func() error
+	for !done && len(creations) < chunks {
+		w.chunk = w.chunk[:0]
+		if done = w.fill(); w.view.Err() != nil {
+			return false, w.view.Err()
+		}
+		if len(w.chunk) > 0 {
+			name := chunkName(w.Part, len(w.index.Chunks))
+			object := pack(name, w.chunk)
+			w.Part.Bytes += uint64(len(object))
+			w.index.Chunks = append(w.index.Chunks, w.last)
+			creations = append(creations, func() error { return w.fence.create(b, name, object) })
+		}
 	}
-	if len(w.chunk) > 0 {
-		name := chunkName(w.Part, len(w.index.Chunks))
-		object := pack(name, w.chunk)
-		w.Part.Bytes += uint64(len(object))
-		w.index.Chunks = append(w.index.Chunks, w.last)
-		err = w.fence.create(b, name, object)
-	}
+	err = together(b, creations...)
 	if w.index.Wanted = w.index.Rules.Fences.Store >= memory.WholeVersion; err == nil && done && w.index.Wanted {
 		name := partPrefix(w.Part) + wantedName
 		err = w.fence.create(b, name, pack(name, wire.JSON(true)))

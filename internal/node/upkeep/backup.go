@@ -13,8 +13,12 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node backs up one shard at a time, and restores so many.
-const restoringAtOnce = 4
+const (
+	// A node backs up one shard at a time, and restores so many.
+	restoringAtOnce = 4
+	// A step of a backup holds a chunk for each so many bytes of the node's caches.
+	cachePerChunk, mostChunks = 48 << 20, 8
+)
 
 var errNeedsRoom = errors.New("its node's disk is nearly full, and its snapshot held the room that touches and renewals need; " +
 	"until the nodes have more space, no backup may finish")
@@ -53,6 +57,7 @@ func (r *Replica) startJob(now time.Duration, newJob func(*shard.State, packed.R
 		job.snapshot = r.snapshot()
 	}
 	job.Job = newJob(r.shard.State(), job.snapshot, k.cfg.Random.Uint64())
+	job.Chunks = int(min(k.cfg.CacheBytes/cachePerChunk, mostChunks))
 	r.copying, k.copying = true, k.copying+1
 	job.step(now)
 }

@@ -189,6 +189,7 @@ type Job struct {
 	Location string
 	// Patches is zero unless the job is a patch, which stands in for the changes up to that time.
 	Patches memory.Time
+	Chunks  int // that a step of a backup may hold in memory, if more than one
 
 	stamp   backupChange
 	problem string
@@ -254,7 +255,7 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 		change.Loaded, change.Parted, change.items = &load.Next, load.Parted, load.Items
 		return change.entry(), load.Next.Done, err
 	}
-	done, err := job.writer.Step(b)
+	done, err := job.writer.Step(b, max(job.Chunks, 1))
 	if !done || job.Patches != 0 {
 		return nil, done, err
 	}
