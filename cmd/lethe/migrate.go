@@ -144,7 +144,7 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 			err = errors.New(undone.Error()) // no refusal, since the start may have taken effect
 		}
 		err = errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
-		if starts && m.State == wire.Counted {
+		if starts && m.State == wire.Counted && m.ToMove > 0 {
 			reportAbsentFields(ctx, out.Gateway, start.Migration)
 		}
 		return err

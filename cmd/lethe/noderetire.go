@@ -164,11 +164,12 @@ type NodeCanStopCmd struct {
 // Run fails unless every group of the node can do without it.
 func (s *NodeCanStopCmd) Run(ctx context.Context) error {
 	return s.with(ctx, func(c *client.Client) error {
+		hasLeft := isBarred(ctx, c, s.ID)
 		for deadline := time.Now().Add(s.Wait); ; {
 			switch hazards, err := c.StopHazards(ctx, s.ID); {
 			case err != nil:
 				return err
-			case slices.ContainsFunc(c.Members(), func(m client.Member) bool { return m.ID == s.ID && m.Lost }):
+			case hasLeft || slices.ContainsFunc(c.Members(), func(m client.Member) bool { return m.ID == s.ID && m.Lost }):
 				return fmt.Errorf("node %d is no longer a member, and a machine that has replaced it has another id; see `lethe status`", s.ID)
 			case len(hazards) == 0:
 				fmt.Printf("Node %d may be stopped.\n", s.ID)
@@ -181,4 +182,12 @@ func (s *NodeCanStopCmd) Run(ctx context.Context) error {
 			}
 		}
 	})
+}
+
+// isBarred asks the control group, since a node's map may lag behind a removal. Without that group the map must do.
+func isBarred(ctx context.Context, c *client.Client, id client.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
+	defer cancel()
+	node, err := c.GetNode(ctx, id)
+	return err == nil && node.Lost
 }
