@@ -1,7 +1,7 @@
 import { Buffer } from "node:buffer";
 import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
-import { ConflictError, LetheError, OutcomeUnknownError } from "./errors.js";
+import { ConflictError, InvalidRequestError, LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor } from "./failures.js";
 import { checkOptions, USER_OPTIONS } from "./options.js";
 import { type Kind, Session } from "./session.js";
@@ -30,7 +30,9 @@ const isEndpoint = (given: unknown): given is string | readonly string[] =>
 export class Lethe {
   readonly #session: Session;
 
-  constructor(options: t.ClientOptions | string | readonly string[] = {}) {
+  constructor(options: t.ClientOptions | string | readonly string[] = {}, second?: never) {
+    if (second !== undefined)
+      throw new InvalidRequestError("give the options in one object, with `endpoint` among them");
     this.#session = new Session(isEndpoint(options) ? { endpoint: options } : options);
   }
 

@@ -10,6 +10,7 @@ test("an unknown option is refused", async () => {
   assert.deepEqual(lethe.endpoints, [endpoint]);
   for (const options of [{ url: endpoint }, new URL(endpoint)])
     assert.throws(() => new Lethe(options), InvalidRequestError);
+  assert.throws(() => new Lethe(endpoint, { version: 2 }), /one object/);
   assert.throws(() => lethe.user("ana", { ttl: 60 }), InvalidRequestError);
 
   const name = { owner: newOwner(), namespace: [], key: "k" };

@@ -237,8 +237,8 @@ test("the functional API keeps the results of tasks across an interrupt", async 
   assert.deepEqual([await flow.invoke(new Command({ resume: 2 }), trip), calls], [42, 1]);
 });
 
-// These two time out on a busy machine unless their client waits longer than its default.
-const patientSaver = saverOn(new Lethe(endpoint, { timeoutMs: 120_000 }));
+// On a busy machine, these two can hold up the event loop for longer than a call waits by default.
+const patientSaver = saverOn(new Lethe({ endpoint, timeoutMs: 120_000 }));
 
 test("a step may have more tasks than a batch has room for", async () => {
   const { trip } = newTrip();
