@@ -22,7 +22,7 @@ const (
 	// replySweeps is how long a call waits for its reply.
 	replySweeps = 2
 	// idleSweeps is how long a connection lasts unused. A process may call each of hundreds of nodes
-	// only now and then, and a dial with TLS costs as much as ten calls. It must end before a server's idleLimit.
+	// only now and then, and a dial with TLS costs as much as five calls. It must end before a server's idleLimit.
 	idleSweeps = 4
 )
 
