@@ -21,7 +21,7 @@ the load took 48 s and not 90, the slow node ended 28 s behind, and 379 calls ha
 ## The log grows
 
 A leader keeps what a voter lacks, and a follower keeps all while some peer is silent or says that it lags. The limit is twice the largest size that the shard has had meanwhile. Once would cut a log at each split.
-The commit log could already keep 40 files for the log of tails, so Raft's entries now keep them too, and no bound on the disk changed. A file stays if a thirty-second of it is live, so that an idle group's few entries pin nothing.
+Raft's entries keep files of the commit log, as the log of tails does, [within a bound](reboots.md#the-files). A file stays if a thirty-second of it is live, so that an idle group's few entries pin nothing.
 
 ## Each by itself
 

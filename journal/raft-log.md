@@ -69,9 +69,7 @@ The core appends, drops and reads Raft entries by group and index, through `kv.L
 the rest of their batch, but snapshots do not cover them.
 
 Raft entries stay in the commit log, where an index in memory finds them. Those of a busy group are trimmed there, so
-they are written once. A file has 8 to 32 MiB, by the node's memory. Once the log has more than 16 files, the live entries of the oldest move into Pebble, and the file
-is deleted after the next flush. Up to 40 files stay while they hold rows that wait for write-back, so that those reach Pebble only once.
-So they do while a thirty-second of the oldest is live entries, as it is when a [log is kept](../docs/reference/limits.md#the-log) for a replica that lags.
+they are written once. The live entries of old files move into Pebble, and such a file is deleted after the next flush. [Reboots](reboots.md) says how many files stay.
 No file is used again.
 
 A sync that lengthens a file must also write where its blocks lie. So the newest file has up to 512 KiB of zeros after its last frame, for the next

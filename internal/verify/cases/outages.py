@@ -155,6 +155,16 @@ class Scenes:
             self._cluster.power_on(rebooted)
         self._bring_back(*dead)
 
+    def full_reboot(self) -> None:
+        """As zone_then_reboot, once puts have filled the commit logs."""
+        data = ["--owners=40000", "--records=1", "--skew=0"]
+        puts = [self._cluster.binary, "bench", "--json", "--lists=0", "--gets=0", "--concurrency=256", *data]
+        Load(self._cluster, *puts, "--duration=40s").report()
+        Load(self._cluster, *puts, "--duration=45s", "--rate=1500").report()  # the flood's Raft entries are trimmed
+        logged = sum(file.stat().st_size for file in self._cluster.folder.rglob("commits-0*.log"))
+        print(f"a node has {logged // len(self._cluster.nodes) >> 20} MiB of commit log")
+        self.zone_then_reboot()
+
     def zone_during_reboot(self) -> None:
         lost, dead, rebooted = self._any_zone()
         with self._under_load(f"node {rebooted} reboots, and zone {lost} is lost", seconds=RESEATED_AFTER + 7):
