@@ -78,6 +78,6 @@ func testRecoveryFromAnEntryOf(t *testing.T, size int) {
 		m.start()
 	}
 	c.call(wire.Call{Verb: wire.GetStatus})
-	c.call(wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("notes")}})
+	c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("notes"), MaxTTLSeconds: 60, Version: 1}})
 	c.expect("k", 1)
 }
