@@ -2,8 +2,10 @@
 
 **Found by** a tester of the adapters. ADK's own stores take such an event, as when a text is cut within an emoji.
 
-**Cause.** A value must be Unicode.
+**Cause.** Python's client could not write it as UTF-8. The store takes its escape in a value, which is what TypeScript sends.
 
-**Fix.** Both packages store such a message in pieces, whose text has the escape as plain characters. That is no new form, so released packages read it. ADK's memory and its search replace the half with `?`. A session's state must still be Unicode.
+**Fix.** Python writes the escape too. ADK's memory and its search replace the half with `?`.
 
-**Tests.** `test_an_event_may_have_a_lone_surrogate`, and "a message may have half a surrogate pair" in `user-writes.test.js`.
+**What failed first.** Both packages stored such a message in pieces, on the guess that the store refuses it. TypeScript's test then passed without that change.
+
+**Test.** `test_an_event_may_have_a_lone_surrogate`.

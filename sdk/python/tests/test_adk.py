@@ -509,5 +509,7 @@ async def test_an_event_may_have_a_lone_surrogate(lethe, other, owner):
     await adk.say(await adk.create(), "cut at \ud83d")
     [event] = (session := await adk.get()).events
     assert event.content.parts[0].text == "cut at \ud83d"
+    await adk.say(await adk.create("long"), long := "\ud83d" + "x" * 1_000_000)
+    assert (await adk.get("long")).events[0].content.parts[0].text == long
     await adk.memory.add_session_to_memory(session)
     assert await adk.recall("cut \ud83d") == ["cut at ?"]

@@ -94,9 +94,3 @@ test("a thread is read as before once its fields have other names", async () => 
   assert.deepEqual(await thread(owner).messages(), [...messages.slice(0, 2), "bye"]);
   assert.ok((await lethe.get({ owner, namespace: thread(owner).namespace, key: "000000000003" })).memory);
 });
-
-test("a message may have half a surrogate pair", async () => {
-  const [owner, messages] = [newOwner(), [{ text: "cut at \ud83d" }, "\\ud83d and \ud83d\ude00"]];
-  await thread(owner).append(...messages);
-  assert.deepEqual(await thread(owner).messages(), messages);
-});

@@ -66,14 +66,10 @@ def encode_names(body: Json, *names: Any) -> bytes:
 
 def encode(body: Json) -> bytes:
     try:
-        data = _quickly(body) or _ENCODER.encode(body).encode()
+        # A value may have half a surrogate pair, as its escape. In a name the gateway refuses that.
+        data = _quickly(body) or _ENCODER.encode(body).encode(errors="backslashreplace")
     except (TypeError, ValueError, RecursionError) as cause:
         raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
     if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
         raise BodyTooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
     return data
-
-
-def escaped(value: Any) -> bytes:
-    """Writes half a surrogate pair as its escape."""
-    return _ENCODER.encode(value).encode(errors="backslashreplace")

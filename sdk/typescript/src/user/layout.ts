@@ -40,8 +40,7 @@ export function recordsOf(message: unknown, position: number): { key: string; va
   const key = String(position).padStart(DIGITS, "0");
   const text = stringify(message) as string | undefined;
   if (text === undefined) throw new InvalidRequestError("a message must be a JSON value");
-  // No value may have half a surrogate pair, but a piece may have its escape.
-  if (Buffer.byteLength(text) <= WHOLE_BYTES && !/\\ud[89a-f]/.test(text)) return [{ key, value: { message } }];
+  if (Buffer.byteLength(text) <= WHOLE_BYTES) return [{ key, value: { message } }];
   const pieces = [];
   for (let at = 0, end; at < text.length; at = end) {
     end = at + PIECE_CHARACTERS;

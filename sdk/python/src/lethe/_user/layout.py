@@ -4,9 +4,8 @@ import re
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from .._errors import InvalidRequestError
 from .._guard.notes import Labels
-from .._json import Json, encode, escaped, parse
+from .._json import Json, encode, parse
 from .._operations import List
 from .._results import Memory
 from .reading import Wanted
@@ -50,14 +49,9 @@ def latest(namespace: Labels, number: int) -> Wanted:
 def records_of(message: Any, position: int) -> dict[str, Json]:
     """Gives the values by key: the message's own, and then any pieces."""
     key, value = key_of(position), {"message": message}
-    try:
-        data = encode(value)[len('{"message":') : -1]
-        if len(data) <= _WHOLE_BYTES:
-            return {key: value}
-    except InvalidRequestError as refusal:
-        if not isinstance(refusal.__cause__, UnicodeEncodeError):
-            raise
-        data = escaped(message)  # no value may have half a surrogate pair, but a piece may have its escape
+    data = encode(value)[len('{"message":') : -1]
+    if len(data) <= _WHOLE_BYTES:
+        return {key: value}
     text = data.decode()
     pieces = [text[at : at + _PIECE_CHARACTERS] for at in range(0, len(text), _PIECE_CHARACTERS)]
     return {key: {"pieces": len(pieces)}} | {f"{key}.{n:03}": {"text": piece} for n, piece in enumerate(pieces)}
