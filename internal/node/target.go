@@ -100,7 +100,14 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 			decoded(letter, func(said *wire.KeysSaved) { n.control.controller.TakeKeysSaved(from, said) })
 		}
 	case wire.ShippedTopic:
-		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
+		decoded(letter, func(said *wire.Sighting) {
+			if s := (*n.shards.Load())[letter.Group]; s != nil && s.state.Founded() {
+				s.replica.Wake()
+				s.evidence.TakeShipped(said)
+			} else {
+				n.lookAsOutsider(letter.Group, said)
+			}
+		})
 	default:
 	}
 }

@@ -307,6 +307,7 @@ func (s *Shipper) logShipped(now time.Duration) {
 	release := func() {
 		if s.stream == j.Stream {
 			s.released = j.Shipped
+			s.tellIfUnlogged(j)
 		}
 		if s.Settle(); s.shipped > s.released {
 			s.loop.At(now, s.logShipped)
@@ -314,5 +315,25 @@ func (s *Shipper) logShipped(now time.Duration) {
 	}
 	if s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, release); !s.logging {
 		release()
+	}
+}
+
+// tellIfUnlogged is for a leader whose term has ended first. If the target went away, the next would take those erases for unconfirmed.
+func (s *Shipper) tellIfUnlogged(j backup.Journal) {
+	if j.Shipped <= s.shard.State().Journal().Shipped {
+		return
+	}
+	for _, id := range s.shard.Voters() {
+		if id != s.node {
+			s.shard.Tell(id, wire.ShippedTopic, &wire.Sighting{Stream: j.Stream.ID, Note: j.Shipped, Adoptions: s.watch().Adoptions})
+		}
+	}
+}
+
+// TakeShipped takes another replica's word of a shipment that counts.
+func (s *Shipper) TakeShipped(said *wire.Sighting) {
+	if j := s.journal(); said.Stream == j.Stream.ID && said.Note > j.Shipped {
+		s.shipped = said.Note
+		s.overdue.shipped(s.stream, s.shipped)
 	}
 }
