@@ -85,4 +85,4 @@ The kill of 1.04 s was [no fault of the load](failover.md#a-successor-that-dies)
 
 **Left as it is.** If the only replica that holds the asker falls silent, and both others return, the call loses up to 3.3 s. That takes a fault of all three.
 With two nodes of six down for 2.5 s, 3,000 HTTP calls a second in an open loop took up to 20 s, and thousands failed. The load, the gateway and the nodes shared three cores. At 900 a second none failed, and the longest took 3.8 s.
-The cause was not traced.
+The cause was [our own HTTP client](after-an-outage.md#our-http-client).

@@ -262,7 +262,7 @@ Of 137 million calls none was wrong, but 1.07% failed. It was stopped in the pro
 | Calm again | 7, 55,312 | 102 | 116,871, all on one load machine |
 
 With the zone that had most leaders cut off, the median read took 16 ms, where F's took 253. That is the one gain which shows through the noise.
-The one load machine had 1.4 cores left. It took in half as much again as the others, presumably replies that had lapsed, and did not recover in the 140 s until the run was stopped. That is not traced.
+The one load machine had 1.4 cores left. It took in half as much again as the others, presumably replies that had lapsed, and did not recover in the 140 s until the run was stopped. That [fed itself](after-an-outage.md#a-go-client-behind-a-slow-link).
 
 Three short runs followed on the same nodes, at 250,000 calls a second and without the six worst load machines. None had a wrong answer.
 

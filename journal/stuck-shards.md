@@ -22,7 +22,7 @@ the same number of calls, so the queue would settle at a delay that grows with t
 leaves its node's gauge. Such calls have one bound for the process, which only new calls to a shard that has stopped can meet.
 Refusing earlier than 2 s would fail calls that a failover would have served.
 
-What remains: in those first 2 s nothing is refused, so over about 1,800 calls a second to dead shards still fill a gateway for as long as they wait.
+That bound has [since been replaced](after-an-outage.md#a-call-with-time-left-was-refused). What remained: in those first 2 s nothing is refused, so over about 1,800 calls a second to dead shards still fill a gateway for as long as they wait.
 
 A node that lacks a replica could have answered `not_leader`. That would help only clients of the previous version, and would make a real move take up to a second to notice.
 

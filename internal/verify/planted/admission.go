@@ -28,6 +28,12 @@ var admissionBugs = []bug{
 		test:    test{"session", "TestAFullLinkCarriesFewRepliesThatLapse"},
 	},
 	{
+		name: "own-link-unseen", promise: check.Available,
+		mistake: "A client bounds its reads to each node, but not those that queue together on its own link.",
+		edits:   []edit{{"session/call.go", ` || !c.mayTakeIn()`, ``}},
+		test:    test{"session", "TestAMachineWithASlowLinkRecoversFromAnOutage"},
+	},
+	{
 		name: "busy-node-sheds-all", promise: check.Available,
 		mistake: "A node that has a little too much to do gives all its shards to its peers.",
 		edits:   []edit{{"node/health/replicas.go", `s.keeps-s.part, now`, `0, now`}},
