@@ -10,4 +10,6 @@
 
 **What it risks.** A parent leaves its flag with a shipment that may end before the adoption's note. An erase is missed only if the cluster is lost before the next shipment, the copy was taken during the child's first two, and the child has been stopped since.
 
+The tester's script then had no refusal in 36 runs during 9 splits, which is too few to prove much.
+
 **Test.** `TestAChildThatWasSplitOffAfterAnAdoptionNeedsNoFlagAtFirst`.

@@ -6,6 +6,8 @@
 
 **Fix.** A node that stops saves that note, and the parcels that still wait for a witness. It asks about those after its start, so the note never runs ahead of what a peer has seen. A miss then only drops the question, since the disk may be an old one. They lie in a field of the node's own bookmark, which `8f6e57b7` passes over.
 
+On real processes, with 8 shards and a backup of 5 MB, a stop of all three nodes under load cost 8 patches and 4 MB before, and none after, in one run each.
+
 **Cost.** Two small local writes at a stop. After a kill of all nodes the unsent writes are really gone, and patches are needed as before.
 
 **Test.** `TestAPlannedStopOfAllNodesNeedsNoPatch`.
