@@ -46,12 +46,15 @@ func (p *plan) recruitable(g *group, voters team) team {
 // seated returns the voters of the control group that its next order keeps, given those that may stay.
 //
 // A move adds all its newcomers before it drops anyone, and takes no heed of zones. So it replaces one
-// voter, and the next waits for its end, unless it is a newcomer that cannot stay.
+// voter, and the next waits for its end, unless it is a newcomer that cannot stay. But a move to voters
+// of whom most are gone never ends, since the group drops nobody whom its majority needs.
 func (p *plan) seated(g *group, mayStay team) team {
 	quietestLast := slices.SortedStableFunc(slices.Values(mayStay), func(a, b *node) int { return cmp.Compare(a.silent, b.silent) })
 	size := p.size(g)
 	leavers := g.voters.less(p.withinZones(quietestLast, size))
-	if size != len(g.voters) || len(leavers) == 0 {
+	remaining := slices.DeleteFunc(slices.Clone(g.voters), func(n *node) bool { return n.gone })
+	stuck := len(remaining) < wire.Majority(len(g.voters))
+	if size != len(g.voters) || len(leavers) == 0 || stuck {
 		return g.voters.less(leavers)
 	}
 	if g.Move != nil {

@@ -138,3 +138,25 @@ func TestGroupsSpreadOntoAZonesOnlyNodeThoughItAils(t *testing.T) {
 		t.Errorf("the control group is on nodes %v, and the shard on %v", c.Control, c.Shards[0].Replicas)
 	}
 }
+
+func TestAMoveOfTheControlGroupToLostVotersIsReplaced(t *testing.T) {
+	for _, scene := range []struct{ lost, want []wire.NodeID }{
+		{[]wire.NodeID{1, 2}, []wire.NodeID{3, 4, 5}},
+		{[]wire.NodeID{1, 3}, nil}, // this one can end
+	} {
+		c := newCluster(t, 5, 5, 1)
+		c.ControlChanges.Move = &wire.Relocation{Voters: []wire.NodeID{1, 2, 4}}
+		for _, id := range scene.lost {
+			c.Member(id).Lost = true
+		}
+		var ordered []wire.NodeID
+		for _, order := range c.plan() {
+			if order.Group == wire.ControlGroup {
+				ordered = slices.Sorted(slices.Values(order.Voters))
+			}
+		}
+		if !slices.Equal(ordered, scene.want) {
+			t.Errorf("nodes %v are lost, and the new order is for nodes %v, want %v", scene.lost, ordered, scene.want)
+		}
+	}
+}
