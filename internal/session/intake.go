@@ -58,8 +58,13 @@ func (in *intake) noteLate(address string, now time.Duration) {
 	}
 }
 
-// noteTimely takes in any other. The window doubles or halves in a round trip, as TCP's does.
+// windowStep is what one reply adds to a window, which so doubles or halves in a round trip, as TCP's does.
 // One that followed the clock would grow past all bounds before the first delayed reply had come.
+func windowStep(delay, target time.Duration) float64 {
+	return max(1-float64(delay)/float64(target), -0.5)
+}
+
+// noteTimely takes in a reply that is not late.
 func (in *intake) noteTimely(delay, now time.Duration) {
 	if late := in.late.Load(); late > 0 {
 		in.late.CompareAndSwap(late, late-1)
@@ -71,7 +76,7 @@ func (in *intake) noteTimely(delay, now time.Duration) {
 	defer in.mu.Unlock()
 	if in.Crowded() || delay > intakeTarget {
 		in.crowded.note(now)
-		in.setWindow(in.window + max(1-float64(delay)/float64(intakeTarget), -0.5))
+		in.setWindow(in.window + windowStep(delay, intakeTarget))
 	} else if in.crowded.ago(now) > slowSpell {
 		in.narrow.Store(false)
 		in.setWindow(laneLimit)

@@ -88,40 +88,20 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 	case response.Err != nil && response.Err.Code == wire.NotLeader: // it may have been held for an election
 		l.Observe(response.Waited)
 	default:
+		if response.Err == nil {
+			l.followPath(took-response.Waited, now)
+		}
 		l.Observe(max(response.Waited, l.path.queued(took, now)))
 	}
 }
 
 // takeQueueOf keeps what has waited for one leader from reaching the next all at once. That would fill
 // its link too, so that it passed the shard on before any reply had come in time.
-func (l *lane) takeQueueOf(former *lane) {
+func (l *lane) takeQueueOf(former *lane, now time.Duration) {
+	l.takeWindowOf(former, now)
 	if limit := max(former.Limit(), l.Held(), 1); l.steered && limit < l.Limit() {
 		l.SetLimit(limit)
 	}
-}
-
-// A path is the way of short reads to a node and back. The node cannot see a queue of replies on its own
-// link, but they would lapse there and be read again, so that the link never cleared. Other lanes have none.
-type path struct{ quickest, until atomic.Int64 }
-
-const quickestLasts = time.Minute
-
-// queued returns how much longer than the quickest a read has taken, if that puts replies at risk.
-func (p *path) queued(took, now time.Duration) time.Duration {
-	if p == nil {
-		return 0
-	}
-	if took >= wire.MaxValidity {
-		return took
-	}
-	if int64(took) < p.quickest.Load() || int64(now) > p.until.Load() {
-		p.quickest.Store(int64(took))
-		p.until.Store(int64(now + quickestLasts))
-	}
-	if excess := took - time.Duration(p.quickest.Load()); excess > patience {
-		return excess
-	}
-	return 0
 }
 
 // working reports whether the node is still serving calls, so that one which is overdue

@@ -68,7 +68,7 @@ func (c *Call) takeSeat(address string) (taken bool) {
 	s := &c.seat
 	former := s.lane
 	if s.lane, s.address = c.session.laneTo(address, cmp.Or(c.follows, c.demand.kind)), address; s.waited && former != s.lane {
-		s.lane.takeQueueOf(former)
+		s.lane.takeQueueOf(former, c.now)
 	}
 	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
 	window := c.ownerWindow()

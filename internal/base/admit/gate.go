@@ -59,6 +59,7 @@ type Gate struct {
 	floods    map[name]trend  // of tenants whose queue stood when they last did
 	deadlines ranking[*Waiter]
 	steering  steering
+	ceiling   int64 // on what Observe may set
 	stats     [Classes]ClassStats
 	due       *Waiter   // its turn has come, and it does not fit yet; or nil
 	settled   []*Waiter // whose callbacks are due at unlock
@@ -70,7 +71,7 @@ const crowded = 1 << 62
 // NewGate returns an empty Gate.
 func NewGate(config Config) *Gate {
 	config.MaxWaiting = cmp.Or(config.MaxWaiting, 16<<10)
-	g := &Gate{config: config, parties: map[name]*party{}, floods: map[name]trend{}}
+	g := &Gate{config: config, parties: map[name]*party{}, floods: map[name]trend{}, ceiling: config.Limit}
 	g.limit.Store(config.Limit)
 	for class := range Classes {
 		g.classes[class] = party{parent: &g.root, weight: weights[class]}

@@ -52,7 +52,15 @@ func (g *Gate) Observe(queued time.Duration) {
 		short := min(farPastTarget*factor, 1)
 		least = min(int64(float64(least)*short*short), g.limit.Load())
 	}
-	g.setLimit(min(max(limit, least, 1), g.config.Limit))
+	g.setLimit(min(max(limit, least, 1), g.ceiling))
+}
+
+// SetCeiling lowers the limit to so much, and keeps Observe from raising it further.
+func (g *Gate) SetCeiling(ceiling int64) {
+	g.mu.Lock()
+	defer g.unlock()
+	g.ceiling = min(ceiling, g.config.Limit)
+	g.setLimit(min(g.limit.Load(), g.ceiling))
 }
 
 // SetLimit is for a gate that is not steered by Observe. At zero nothing enters.

@@ -40,6 +40,12 @@ var admissionBugs = []bug{
 		test:    test{"node", "TestABusyNodeGivesUpOnlyWhatItCannotCarry"},
 	},
 	{
+		name: "crowd-keeps-a-link-full", promise: check.Available,
+		mistake: "A lane whose replies come too late gets no window.",
+		edits:   []edit{{"session/lanes.go", `l.followPath(took-response.Waited, now)`, ``}},
+		test:    test{"session", "TestACrowdFillsEachLeadersLinkWithValidReplies"},
+	},
+	{
 		name: "lane-steered-by-latency", promise: check.Available,
 		mistake: "A session takes a slow link for a queue at the node.",
 		edits:   []edit{{"session/lanes.go", `l.Observe(max(response.Waited, l.path.queued(took, now)))`, `l.Observe(took)`}},
