@@ -17,6 +17,7 @@ import (
 // A farTarget makes the calls that go side by side last to first, and counts the chunks among them.
 type farTarget struct {
 	backup.Bucket
+	carry  func() // a chunk over the link that they share
 	chunks int
 	atOnce []int
 }
@@ -24,6 +25,7 @@ type farTarget struct {
 func (f *farTarget) Swap(name string, old, data []byte) error {
 	if isChunk := old != nil && strings.HasPrefix(path.Base(name), "0000"); isChunk {
 		f.chunks++
+		f.carry()
 	}
 	return f.Bucket.Swap(name, old, data)
 }
@@ -41,22 +43,38 @@ func (f *farTarget) Together(calls ...func() error) error {
 	return nil
 }
 
-func TestABackupSendsAsManyChunksAtOnceAsItsNodeHasRoomFor(t *testing.T) {
-	const records = 15 // three to a chunk
-	for cacheMB, want := range map[int64][]int{40: {1, 1, 1, 1, 1}, 100: {2, 2, 1}, 400: {5}} {
-		c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.DigestEvery, cfg.CacheBytes = time.Hour, cacheMB<<20 })
-		for i := range records {
-			c.do(putOfSize(fmt.Sprint(i), 700<<10))
-		}
-		target := &farTarget{Bucket: membucket.Bucket{}}
-		c.bucket = target
-		c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
-		c.until("the backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
-		if !slices.Equal(target.atOnce, want) {
-			t.Errorf("with %d MB of caches the steps had %v chunks, want %v", cacheMB, target.atOnce, want)
-		}
-		if restored := c.restorable(target); restored != records {
-			t.Errorf("with %d MB of caches the backup has %d memories", cacheMB, restored)
-		}
+// expectSteps takes a backup, and checks how many chunks each step has.
+func expectSteps(t *testing.T, cacheMB int64, chunkTakes time.Duration, want ...int) {
+	t.Helper()
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.DigestEvery, cfg.CacheBytes = time.Hour, cacheMB<<20 })
+	const recordsInAChunk = 3
+	var records uint64
+	for _, chunks := range want {
+		records += recordsInAChunk * uint64(chunks)
 	}
+	for i := range records {
+		c.do(putOfSize(fmt.Sprint(i), 700<<10))
+	}
+	target := &farTarget{Bucket: membucket.Bucket{}, carry: func() { c.wait(chunkTakes) }}
+	c.bucket = target
+	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+	c.until("the backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
+	if !slices.Equal(target.atOnce, want) {
+		t.Errorf("with %d MB of caches and %v for a chunk, the steps had %v chunks, want %v", cacheMB, chunkTakes, target.atOnce, want)
+	}
+	if restored := c.restorable(target); restored != records {
+		t.Errorf("with %d MB of caches the backup has %d memories", cacheMB, restored)
+	}
+}
+
+func TestABackupSendsAsManyChunksAtOnceAsItsNodeHasRoomFor(t *testing.T) {
+	expectSteps(t, 40, 0, 1, 1, 1, 1, 1)
+	expectSteps(t, 100, 0, 1, 2, 2)
+	expectSteps(t, 400, 0, 1, 5)
+}
+
+// Chunks that go side by side all end late, so too many would all run out of time, in each try.
+func TestABackupSendsFewChunksAtOnceOverASlowLink(t *testing.T) {
+	expectSteps(t, 400, 4*time.Second, 1, 2, 2)
+	expectSteps(t, 400, 12*time.Second, 1, 1, 1)
 }

@@ -8,7 +8,7 @@ That was the first backup, so nothing could have been restored. Calls were not a
 **Cause.** A part went as one chunk of 2 MB at a time, and each takes seven requests to S3 in a row. A busy node then rests for up to a second.
 That shard needed over 150 s, and began again each time its leader changed: seven times, for faults and for starved hosts.
 
-**Fix.** A step sends up to eight chunks side by side, one for each 48 MB of the node's caches. Nothing stored changes.
+**Fix.** A step sends up to eight chunks side by side, one for each 48 MB of the node's caches. Nothing stored changes. [A slow link](chunks-side-by-side-never-cross-a-slow-link.md) gets fewer.
 A part still begins again when its leader changes, since only the leader has the snapshot.
 
 **Measured.** Three nodes, SeaweedFS behind a delay of 30 ms and four busy loops shared two cores, beside 1,000 calls a second. The builds took turns.

@@ -18,6 +18,8 @@ const (
 	restoringAtOnce = 4
 	// A step of a backup holds a chunk for each so many bytes of the node's caches.
 	cachePerChunk, mostChunks = 48 << 20, 8
+	// Its chunks share the link, and a target's call fails after 30 s. So it has only as many as take this long.
+	longestStep = 10 * time.Second
 )
 
 var errNeedsRoom = errors.New("its node's disk is nearly full, and its snapshot held the room that touches and renewals need; " +
@@ -57,7 +59,7 @@ func (r *Replica) startJob(now time.Duration, newJob func(*shard.State, packed.R
 		job.snapshot = r.snapshot()
 	}
 	job.Job = newJob(r.shard.State(), job.snapshot, k.cfg.Random.Uint64())
-	job.Chunks = int(min(k.cfg.CacheBytes/cachePerChunk, mostChunks))
+	job.Chunks = 1
 	r.copying, k.copying = true, k.copying+1
 	job.step(now)
 }
@@ -101,6 +103,7 @@ func (job *copyJob) step(began time.Duration) {
 		case done:
 			job.end(e, now, job.release)
 		case e == nil:
+			job.resize(now - began)
 			r.keeper.cfg.Loop.At(r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)
 		default:
 			r.keeper.node.UseSpace(len(e.Body))
@@ -108,6 +111,13 @@ func (job *copyJob) step(began time.Duration) {
 			job.log(e, now, func(time.Duration) { r.keeper.cfg.Loop.At(next, job.step) })
 		}
 	})
+}
+
+// resize sets the chunks of the next step by the time that the last one took.
+func (job *copyJob) resize(took time.Duration) {
+	inTime := int64(job.Chunks) * int64(longestStep) / int64(max(took, 1))
+	inMemory := job.of.keeper.cfg.CacheBytes / cachePerChunk
+	job.Chunks = int(max(min(inTime, inMemory, mostChunks), 1))
 }
 
 // roomCheck returns what keeps the job from the target's reserve.
