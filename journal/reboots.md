@@ -75,6 +75,18 @@ by this second, but by [the rejoin](old-disks.md), whose own wait is unchanged.
 `TestAForgottenPromiseRunsWhileTheStoreOpens` kills a follower just as it has promised, and holds the second to both ends. It catches the planted `forgotten-promise-is-counted-too-early`.
 The simulator's stores open in no time, so it runs as before.
 
+**A second reader found the argument sound.** The time is taken after the lock and the address, on the clock that the replica compares it with, and a replica uses it for nothing else.
+
+| What if | Then |
+|---|---|
+| The last process is only paused | It holds the lock, so this one does not start. |
+| It runs on a copy, or on another machine with this id | The disk is not known to be current, so the rejoin decides. One that ends without some voter's answer waits a second of its own, unless that voter is lost or excused. |
+| The clock does not count a pause | The wait only gets longer. |
+
+The test's check for a stale read could not fail, since leases on a quick network end before any election. It now runs with the longest lease, and the planted bug gives a stale read.
+On real nodes, a leader of version 6 with its lease of 0.9 s was cut off as its only follower was killed and started. Its last read began by 0.82 s, and no put was acknowledged before 1.2 s, in four rounds.
+In four more, after a reboot or on a copy, no put was. A build that counted from 2 s earlier gave a stale read in its second round. No test holds the server to where it takes that time.
+
 ## From opening to serving
 
 Seconds after the node listens, from the nodes' logs, where opening took about a second or more:

@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -15,7 +17,7 @@ import (
 func TestAForgottenPromiseRunsWhileTheStoreOpens(t *testing.T) {
 	for _, opensIn := range []time.Duration{0, 300 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
 		t.Run(fmt.Sprint(opensIn), func(t *testing.T) {
-			c := newCluster(t, 3)
+			c := newClusterAt(t, slices.Repeat([]memory.Version{memory.NamedBounds - 1}, 3)...) // whose leases are the longest
 			c.digestEvery = time.Hour
 			c.keepLogs()
 			one, two, three := c.awaitLead(), c.members[1], c.members[2]
