@@ -63,7 +63,8 @@ func TestAListingOfItemsNamespacesIsBounded(t *testing.T) {
 	if err := template.UnmarshalText([]byte("{owner}")); err != nil {
 		t.Fatal(err)
 	}
-	doors := Doors{Templates: Templates{template}, namespacesBytes: maxPageBytes / 20}
+	doors := Doors{Templates: Templates{template}}
+	doors.namespacesBytes = doors.mostNamespacesBytes() / 20
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors})
 	c.ok(api.PathItemNamespaces, `{"prefix": ["ana"]}`)
 	const batches, size = 13, 500

@@ -129,6 +129,8 @@ func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*unpac
 // fewNamespacesBytes need no room of their own. Most pages of namespaces are small, and a suffix may keep little of many.
 const fewNamespacesBytes = 1 << 20
 
+func (d *Doors) mostNamespacesBytes() int { return cmp.Or(d.namespacesBytes, maxPageBytes) }
+
 // allNamespaces lists until it has so many. If keep is not nil, it is asked of each in order, and only those that it accepts count.
 func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit int, keep func(labels []string) bool) (all [][]string, _ error) {
 	for size := 0; ; {
@@ -145,7 +147,7 @@ func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit
 			all, size = append(all, labels), size+search.LabelBytes(labels)
 		}
 		switch {
-		case size > cmp.Or(c.doors.namespacesBytes, maxPageBytes):
+		case size > c.doors.mostNamespacesBytes():
 			return nil, errReplyTooLarge
 		case page.Cursor == nil || len(all) == limit:
 			return all, nil
