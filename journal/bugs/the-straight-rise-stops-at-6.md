@@ -14,6 +14,7 @@ until every node runs its binary and it has asked for floor 7. That call is refu
 **Not chosen.** A flag in the leader's memory would be lost at a restart. One that each voter sets as it applies the log would also be set by a replay, and end a later roll's way back.
 
 **Cost.** An operator who goes back to the old binary must begin a raise that was draining again. One who begins to roll before the raise to 6 has ended may get the straight rise, which evicts old gateways.
+While a member is missing, that raise now waits for its return, removal or loss, and so do admin calls; memories are served.
 The fence of 6 has guessed threads by then, as on any cluster that has been at floor 6.
 
 **Tests.** `TestAnUpgradeGoesPastALowerRaiseThatDrains`, `TestAnUpgradeGoesPastALowerRaiseThatFences` and `test_the_straight_rise_goes_past_a_raise_that_is_fencing`.
