@@ -115,6 +115,36 @@ Raft's Ready, and the collector's settings.
 ## Gathering in store version 7
 
 Under light load, leaders **gather**, so that more writes share a sync. A node invites them once it has been well for 2 s,
-with 200 requests a second or more, while it and its peers use under 0.4 cores each. A shard then prefers its voter with the lowest id, if that one invites.
+with 100 requests a second or more, while it and its peers use under 0.4 cores each. A shard then prefers its voter with the lowest id, if that one invites.
 The node gives them back when it is sick or uses 0.8 cores; with one core both limits are halved, and a re-key may add a core, up to 40% of the machine's. It then invites none for 30 s, and for four times as long
 after each repeat, up to an hour. The loss of such a node pauses all the shards that it holds for one election, not a third of them.
+
+## Gathering at the rate of a day
+
+The threshold was 200 requests a second. A turn whose reads leave together is two requests, so a node of `day` gets just 200, and chance decided.
+Five clusters with `day`'s data ran side by side on a quiet 32-vCPU EPYC, each on five cores, three times. The figure is the plain turn over 50 s.
+
+| µs a turn | Leaders gathered | Spread |
+|---|---|---|
+| `8f6e57b7` | 1,616; 1,573 | 1,669 |
+| With this version's bug fixes (`615c1bc2`) | 1,528; 1,561; 1,665 | |
+| And a threshold of 50 | 1,531; 1,508; 1,580 | |
+| `Unhurried`, threshold 200 | 1,374; 1,478 | 1,495 |
+| `Unhurried`, threshold 50 | 1,389; 1,381; 1,410 | |
+
+At 200, leaders gathered in seven of nine stretches after a restart, and in none of nine after a load. At 50 they had gathered, or were gathering, in all twelve.
+The guess had been that they never gathered in `day`, so the gain is smaller than hoped: about 5%, and only in the runs that had missed it. It is net of the disk, since one node's cache then serves
+all reads: a turn reads 62 KB, not 32. The threshold is now 100, since nothing was measured at lower rates, and that is far enough below 200.
+A backup still makes the host busy, so leaders are spread through most of `day`'s chores.
+
+**At full size the threshold changes nothing.** A node of the stand-in gets 1,100 requests a second, and could invite before. A node's death pauses at most the 12 shards that it holds, as before.
+What a lost zone pauses depends on the ids. This table is computed from the founding map of 300 nodes and 1,200 shards, if every node invites; it was not run.
+
+| The ids go | Shards that each zone leads | Nodes that lead 12 shards, not 4 | Nodes that lead none |
+|---|---|---|---|
+| To the zones in turn | 407, 398, 395 | 1 | 2 |
+| In turn by machines of five nodes | 968, 136, 96 | 61 | 122 |
+| In a block for each zone | 1,200, 0, 0 | 100 | 200 |
+
+So a large cluster gets either no gathering or a zone that leads most shards, and `day`'s three nodes stand for the latter. The manual now says to deal the ids in turn.
+Choosing the host by the shard would spread the hosts over the zones. It was not built: beside a build that prefers the lowest id, two nodes would hand a shard back and forth, so it needs a new store floor.

@@ -139,6 +139,30 @@ So the increments themselves cost little. The copies are [patches](increments.md
 `compare` now lets them rest for 12 s before a kill. With that, `e64d0676` made **2.09, 1.29 and 1.77** times PostgreSQL's turns, at 1,996, 3,063 and 2,119 µs. The CPUs waited 2, 20 and 4 s for the host's.
 Version 6 was not run again beside those. PostgreSQL cost about a fifth more on that machine than on the one before, and Lethe's best run an eighth more than at `ff6d3c5d`. So the 2.09 shows no gain.
 
+## Three small changes that did not show
+
+Four builds took turns in slices, in `concurrent` at 300 turns a second, for 30 s each, on four cores of a busy EPYC. None was kept, and none was committed.
+
+| Build | Nodes' µs | Clients' µs | Turns per CPU-second |
+|---|---|---|---|
+| `c6c1f9c9` | 833; 911; 1,102 | 423; 473; 569 | 797; 722; 599 |
+| The nodes guided by a profile of `day` and `concurrent` | 833; 911; 1,096 | 427; 464; 565 | 793; 727; 602 |
+| Huge pages under the nodes' heap | 788; 892; 1,043 | 415; 457; 537 | 831; 741; 633 |
+| Of joined reads, only the one that sends reserves a stack | 805; 930; 1,096 | 411; 476; 590 | 823; 711; 593 |
+
+- Huge pages seem to gain 4%, but that row's clients, which are unchanged, gained as much. In `day` on a quiet machine a plain turn cost 2,122 and 1,685 µs with them, beside 1,993 and 1,573 without.
+- Having the leader of joined reads decode for all was not built, and the last row stands in for it. Growing stacks is 2.4% of a turn. Over half of that comes at a put or on entering `List`, before a read could join anything.
+- A put's way without allocations or maps was not built either. Those are 84 µs on all three nodes, or 3% of the profiled turn. The largest sources of objects are in etcd's Raft, and none of ours has over 7%.
+
+## A run of day that failed
+
+One of 23 runs failed late, and its message was not kept. `compare` now ends with the cause, and its account gives each stretch's leaders and peak memory. **The failure has not shown again,** in 19 whole days,
+and in 18 more that repeated the backup, the erases and the purge three times, half of them on `8f6e57b7`.
+
+- Memory is an unlikely cause. Through all chores the largest node peaked at 107 to 126 MiB, of 192.
+- While the past is loaded, before the limit is set, a node with `--memory-mb 144` peaked at 154 to 196 MiB, in old and new builds alike. That counts the binary's pages. It was not followed up.
+- One run failed early, while five clusters loaded onto one disk: a batch was shed and then got no answer within 10 s, which the loader does not repeat.
+
 ## What stands in the way
 
 **With all its data in memory, a turn at this rate still costs 1,500 µs,** as the last table shows. So no design of the cold path can reach 1,070. That is the Xeon's figure; the turn that costs 1,820 there costs 1,580 on the EPYC.
