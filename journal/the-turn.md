@@ -139,6 +139,26 @@ So the increments themselves cost little. The copies are [patches](increments.md
 `compare` now lets them rest for 12 s before a kill. With that, `e64d0676` made **2.09, 1.29 and 1.77** times PostgreSQL's turns, at 1,996, 3,063 and 2,119 µs. The CPUs waited 2, 20 and 4 s for the host's.
 Version 6 was not run again beside those. PostgreSQL cost about a fifth more on that machine than on the one before, and Lethe's best run an eighth more than at `ff6d3c5d`. So the 2.09 shows no gain.
 
+## After the bug fixes
+
+`8f6e57b7` and `d9716fee` ran on a quiet 32-vCPU EPYC. Lethe's three days ran side by side, on cores that rotated, and PostgreSQL's followed, beside `concurrent`.
+
+| | `8f6e57b7` | `d9716fee` | With `Unhurried` | The goal |
+|---|---|---|---|---|
+| `day`, µs a turn in all | 1,920; 2,285; 2,072 | 1,757; 2,069; 1,984 | 1,540; 1,850; 1,621 | |
+| Cheaper by | | 8%; 9%; 4% | 20%; 19%; 22% | 5%; 15% with `Unhurried` |
+| Over PostgreSQL | 1.73; 1.39; 1.70 | **1.89; 1.53; 1.78** | 2.16; 1.71; 2.17 | 2.0 in every run |
+| `concurrent`, turns per CPU-second, in slices | 1,025; 947; 976 | 976; 902; 972 | | |
+| Dearer by | | **5%; 5%; 0%** | | At most 3% |
+
+An earlier set, of `662a3479` with all five systems at once on a host that was busy at first, made 1.65 and 1.90 times PostgreSQL, at 1% and 8% below `8f6e57b7`. Its third run failed, as told below.
+
+- **The gain in `day` is only partly explained.** [Gathering](rounds.md#gathering-at-the-rate-of-a-day) accounts for the third run, and for some of the digests' row. In the other two both builds had gathered, and equal builds differ by about 5% in so short a stretch.
+- **2.0 needs about 1,650 µs in all.** The plain turn costs that much alone, and the chores add 180. The account above still holds: no row is over an eighth.
+- **The fixes up to `c6c1f9c9` cost nothing that shows.** Watermarks are 1 µs of a profiled turn, and a reply with no epoch skips the wait for evidence. In seven runs of `concurrent` in slices, that build was from 2% cheaper to 2% dearer than `8f6e57b7`.
+- **Later changes made `concurrent` dearer.** In 11 runs on four busy cores, `ddc02ed3` cost 2 to 7% more than `8f6e57b7`, with a median of 2.4%, and nearly all of that in the nodes. In two more its leaders were spread, for a reason that was not traced, and it cost 10 and 12% more.
+  The step is [the bounded commit log](reboots.md): `662a3479`, just after it, cost 4.4, 2.2 and 3.7% more than `c6c1f9c9`. That is the price of a quick reboot, and it stays. So the bound of 3% is not held in every run.
+
 ## Three small changes that did not show
 
 Four builds took turns in slices, in `concurrent` at 300 turns a second, for 30 s each, on four cores of a busy EPYC. None was kept, and none was committed.
@@ -156,10 +176,10 @@ Four builds took turns in slices, in `concurrent` at 300 turns a second, for 30 
 
 ## A run of day that failed
 
-One of 23 runs failed late, and its message was not kept. `compare` now ends with the cause, and its account gives each stretch's leaders and peak memory. **The failure has not shown again,** in 19 whole days,
+One of 23 runs failed late, and its message was not kept. `compare` now ends with the cause, and its account gives each stretch's leaders and peak memory. **The failure has not shown again,** in 28 whole days,
 and in 18 more that repeated the backup, the erases and the purge three times, half of them on `8f6e57b7`.
 
-- Memory is an unlikely cause. Through all chores the largest node peaked at 107 to 126 MiB, of 192.
+- Memory is an unlikely cause. Through all chores the largest node peaked at 107 to 129 MiB, of 192.
 - While the past is loaded, before the limit is set, a node with `--memory-mb 144` peaked at 154 to 196 MiB, in old and new builds alike. That counts the binary's pages. It was not followed up.
 - One run failed early, while five clusters loaded onto one disk: a batch was shed and then got no answer within 10 s, which the loader does not repeat.
 
