@@ -23,7 +23,7 @@ Where each packet was charged 7,500 bytes, as in a tunnel, the old client served
 
 **Tests.** `TestAQueueTakesItsLimitToTheNextLeader`, `TestAClusterGoesOnServingPastItsLinksCapacity`
 
-## The test is near its limit
+## The test was near its limit
 
 It demands 200 calls a second, and a run of CI at `e053dd1c` served 199. Its limit is unchanged. These runs followed, many at once on a busy machine:
 
@@ -36,4 +36,4 @@ It demands 200 calls a second, and a run of CI at `e053dd1c` served 199. Its lim
 | With no sequels while reads are slow: over 250 ms; over 60 ms | 12; 10 | 262 and 271; 208 |
 
 Sequels seemed to be the cause, until their second six. The newer code may serve a tenth less, but the runs differ as much by the minute. Nothing was changed.
-All of these are far below the 390 that the fix first gave, on a quieter machine.
+All of these are far below the 390 that the fix first gave, on a quieter machine. [The cause was in the lanes](full-links-carry-lapsed-replies.md).
