@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func TestEachJournalMustGoOnAtAnAdoptedCopyUnlessItBeginsThere(t *testing.T) {
 	_, err := backup.Run(b, &wire.Task{Kind: wire.AdoptTask, Stream: lostStream, Adoption: 1}, 1, 1)
 	must(t, err)
 	read(backup.ErrGap)
-	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{Era: &backup.Era{}}) // as each shard notes an adoption
+	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{}) // a shipment may end before the adoption's era
 	read(backup.ErrGap)
 	ship(t, b, backup.Position{Shard: 2}, 1, backup.Note{})
 	read(nil)
@@ -45,25 +46,36 @@ func TestEachJournalMustGoOnAtAnAdoptedCopyUnlessItBeginsThere(t *testing.T) {
 	read(nil)
 }
 
-// The first release of store version 7 leaves a child's flag only after the child's first shipment.
-func TestAChildThatWasSplitOffAfterAnAdoptionNeedsNoFlagAtFirst(t *testing.T) {
+func TestTheOperatorsFlagForAParentDoesNotSpeakForItsChild(t *testing.T) {
 	b := ownedTarget(t)
-	readWithoutFlag := func(want error) {
-		t.Helper()
-		must(t, b.Delete(fmt.Sprintf("evidence/%016x/2/end/adopted-1", lostStream)))
-		if err := backup.ReadFamily(b, lostStream, 1); !errors.Is(err, want) {
-			t.Fatalf("the evidence gives %v, want %v", err, want)
-		}
+	ship(t, b, backup.Position{Shard: 1}, 0, backup.Note{Era: &backup.Era{Child: 2}})
+	ship(t, b, backup.Position{Shard: 2}, 0, backup.Note{Era: &backup.Era{}})
+	_, err := backup.Run(b, &wire.Task{Kind: wire.AdoptTask, Stream: lostStream, Adoption: 1}, 1, 1)
+	must(t, err)
+	must(t, b.Put(adoptedFlag(1), []byte{}))
+	if err := backup.ReadFamily(b, lostStream, 1); !errors.Is(err, backup.ErrGap) {
+		t.Fatalf("the evidence gives %v", err)
 	}
+	must(t, b.Put(adoptedFlag(2), []byte{}))
+	must(t, backup.ReadFamily(b, lostStream, 1))
+}
+
+// The first release of store version 7 leaves a child's flag only after the child's first shipment.
+func TestAChildThatAnOlderLeaderHasJustSplitOffShowsNoGap(t *testing.T) {
+	if openbug.Reproduces(t, "shard 2 has sent nothing here") {
+		return
+	}
+	b := ownedTarget(t)
 	_, err := backup.Run(b, &wire.Task{Kind: wire.AdoptTask, Stream: lostStream, Adoption: 1}, 1, 1)
 	must(t, err)
 	ship(t, b, backup.Position{Shard: 1}, 1, backup.Note{Era: &backup.Era{}})
 	ship(t, b, backup.Position{Shard: 1, Note: 1}, 1, backup.Note{Era: &backup.Era{Child: 2}})
-	readWithoutFlag(nil)
-	ship(t, b, backup.Position{Shard: 2}, 1, backup.Note{})
-	readWithoutFlag(nil)
-	ship(t, b, backup.Position{Shard: 2, Note: 1}, 1, backup.Note{})
-	readWithoutFlag(backup.ErrGap)
+	must(t, b.Delete(adoptedFlag(2)))
+	must(t, backup.ReadFamily(b, lostStream, 1))
+}
+
+func adoptedFlag(shard wire.GroupID) string {
+	return fmt.Sprintf("evidence/%016x/%d/end/adopted-1", lostStream, shard)
 }
 
 func TestTheTargetDatesADelayedShipmentByItsArrival(t *testing.T) {

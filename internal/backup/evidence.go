@@ -33,13 +33,12 @@ type journals struct {
 	restores int
 	// adoptions is the number of the stream's last one, if the journals must show that they have gone on since.
 	adoptions uint64
-	newborn   map[wire.GroupID]bool // shards that were split off after their parents had gone on since that adoption
-	arrivals  *arrivals             // nil if the notes beyond a mark all count
+	arrivals  *arrivals // nil if the notes beyond a mark all count
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
 func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
-	if j = (&journals{bucket: b, stream: stream, reached: cut{}, newborn: map[wire.GroupID]bool{}}); successor != 0 {
+	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); successor != 0 {
 		if j.cut, err = getOrZero[cut](b, cutName(successor)); err == nil {
 			j.ceiling, err = getOrZero[wire.Ceiling](b, ceilingName(successor))
 		}
@@ -70,11 +69,6 @@ func (j *journals) checkAdopted(shard wire.GroupID) error {
 	if err != nil || end.adopted {
 		return err
 	}
-	if j.newborn[shard] { // the first release of store version 7 leaves its flag only after its first shipment
-		if runs, err := listRuns(j.bucket, j.stream, shard); err != nil || len(runs) <= 1 {
-			return err
-		}
-	}
 	return fmt.Errorf("%w: shard %d has sent nothing here since `lethe backup adopt`, so this copy may lack its erases. Bring that shard back if you can. "+
 		"Otherwise copy the folder %s from the former target into this one, and only then create an empty file %s",
 		ErrGap, shard, journalPrefix(j.stream, shard), w.flagName(adoptedFormat))
@@ -87,16 +81,11 @@ const fetchedRuns, fetchedNotes = 256, 8192
 // been split off since.
 func (j *journals) family(after Position, visit func(Note)) error {
 	var children []wire.GroupID
-	var last Era
 	err := j.notes(after, func(note Note) {
-		if visit(note); note.Era == nil {
-			return
-		}
-		if last = *note.Era; last.Child != 0 {
-			children = append(children, last.Child)
+		if visit(note); note.Era != nil && note.Era.Child != 0 {
+			children = append(children, note.Era.Child)
 		}
 	})
-	j.newborn[last.Child] = true // an adoption begins an era too, so that came before
 	for i := 0; i < len(children) && err == nil; i++ {
 		err = j.family(Position{Shard: children[i]}, visit)
 	}

@@ -6,10 +6,8 @@
 
 **Cause.** Each journal must [have the flag of the last adoption](an-adopted-copy-hides-a-stopped-shards-gap.md). This build gives a child its flag at the split, and `8f6e57b7` only after the child's first shipment.
 
-**Fix.** Each shard notes an era when it learns of an adoption. So if a parent has the flag and its last era is the split, the child began at this copy. It then needs no flag while it has one run at most.
+**What failed.** A child was excused if its parent had the flag and no era after the split. That [brought erased owners back](a-stopped-child-passed-for-a-newborn.md), and was undone.
 
-**What it risks.** A parent leaves its flag with a shipment that may end before the adoption's note. An erase is missed only if the cluster is lost before the next shipment, the copy was taken during the child's first two, and the child has been stopped since.
+**Why it is open.** Nothing that `8f6e57b7` writes dates a split against an adoption, so its new child looks like an old one that has stopped. The refusal is the safe side, and ends with the upgrade.
 
-The tester's script then had no refusal in 36 runs during 9 splits, which is too few to prove much.
-
-**Test.** `TestAChildThatWasSplitOffAfterAnAdoptionNeedsNoFlagAtFirst`.
+**Test.** `TestAChildThatAnOlderLeaderHasJustSplitOffShowsNoGap` is expected to fail.
