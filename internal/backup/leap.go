@@ -55,7 +55,8 @@ func beforeLeap(b Bucket, backup memory.Time, last pulse, present memory.Time) (
 	case err != nil:
 		return 0, 0, err
 	}
-	until = min(last.Leaps[first].From.Add(soundAfterLeapBegins), present)
+	// The notes from after the leap will be dated to the present, and must still follow the last write that is taken.
+	until = min(last.Leaps[first].From.Add(soundAfterLeapBegins), present-1)
 	increments, err := b.List(incrementsPrefix(chosen, m.Stream))
 	if len(increments) == 0 || until < m.end() {
 		return chosen, 0, err

@@ -116,6 +116,25 @@ func TestWhatWasShortenedAndRanOutAfterALeapStaysOut(t *testing.T) {
 	c.expect("shortened", 0)
 }
 
+func TestARestoreSoonAfterALeapKeepsOutWhatWasShortenedSince(t *testing.T) {
+	lost := newCluster(t, 1)
+	lost.do(put("ended", year))
+	target := lost.backUpToDirectory()
+	before := lost.backups()[0].Time
+	lost.do(put("since", year))
+	lost.wait(3 * time.Second)
+	stopped := lost.now
+	lost.stopFor(month)
+	lost.do(put("ended", time.Second))
+	lost.wait(5 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(stopped - c.now)
+	c.restoreFrom(target, before, dawn.Add(lost.now))
+	c.expect("since", 1)
+	c.expect("ended", 0)
+}
+
 func (c *cluster) stopFor(d time.Duration) {
 	c.members[0].kill()
 	c.now += d
