@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +85,23 @@ func TestFoundersThatAreCutOffFoundNoSecondCluster(t *testing.T) {
 	c.severed = cutsOffFounders
 	if c.wait(30 * time.Second); c.foundersHaveFounded() {
 		t.Error("the founders serve a second cluster")
+	}
+}
+
+func TestFoundersThatWaitForASurvivorWithOneOfTheirIDsSaySo(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("kept", time.Hour))
+	var log strings.Builder
+	c.configure = func(cfg *node.Config) {
+		cfg.Founders, cfg.FoundAfter = slices.Clone(cfg.Founders), node.FoundAfter
+		cfg.Founders[2].Address = "the new node 3"
+		cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	}
+	for _, m := range c.members[:2] {
+		m.node, m.disk, m.witness = nil, memkv.New(), nil
+		m.start()
+	}
+	if c.wait(10 * time.Second); strings.Count(log.String(), `--join" join=node3`) != 2 {
+		t.Errorf("they have logged: %s", &log)
 	}
 }

@@ -14,6 +14,7 @@ The control group's leader hails silent members every 400 ms, where it was 2 s, 
 So a node that has joined takes no step of a founding at all.
 
 **Left open.** Founders that hear nothing, as in a cut or after their removal, have the disks, the commands and the mail of a new cluster. No rule can found the one and not the other.
+A tester also got a second cluster, in two runs of two, from drained founders that came back at once beside nodes of `8f6e57b7`, whose first hail can take 3.5 s.
 Only a word of the operator's, given once, could tell them apart, and that would stop every released install script. Nor does a founder join by itself: the mail may be a stranger's, at a reused address.
 
 **Cost.** A cluster of several nodes is founded up to 2 s later. A cluster for a restore is not founded at the former addresses until the survivors are stopped, which was the first step already.

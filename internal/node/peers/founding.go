@@ -26,12 +26,13 @@ func (o *Office) noteClaim(mail *wire.Mail, now time.Duration) {
 		return
 	}
 	o.listensUntil = max(o.listensUntil, now+claimLasts)
-	if o.suggested || o.node.Member(mail.From) != nil || now-o.cfg.StartedAt < 2*callOutEvery {
+	if o.suggested || now-o.cfg.StartedAt < 2*callOutEvery {
 		return
 	}
 	for _, letter := range mail.Letters {
 		var said wire.Addresses
-		if letter.Topic == wire.AddressTopic && codec.Decode(letter.Body, &said) == nil && len(said.Nodes) == 1 {
+		isHail := letter.Topic == wire.AddressTopic && codec.Decode(letter.Body, &said) == nil && len(said.Nodes) == 1
+		if isHail && said.Nodes[0].Address != o.listedAddress(mail.From) { // a fellow founder brings it the map
 			o.suggested = true
 			o.cfg.Logger.Warn("this node has an empty store, and a cluster that it does not know takes it for a member, so it founds no other; "+
 				"stop that cluster's nodes if it is to be replaced, or else stop this one and start it with --id, --listen and --join", "join", said.Nodes[0].Address)
