@@ -37,6 +37,7 @@ type intake struct {
 	mu       sync.Mutex
 	lastLate string  // the address of the latest late reply
 	window   float64 // its limit
+	leniency leniency
 }
 
 func (in *intake) open(now func() time.Duration) {
@@ -54,6 +55,7 @@ func (in *intake) noteLate(address string, now time.Duration) {
 		in.late.Store(0)
 		in.crowded.note(now)
 		in.setWindow(leastIntake)
+		in.leniency.revoke(now)
 		in.narrow.Store(true)
 	}
 }
@@ -65,7 +67,7 @@ func windowStep(delay, target time.Duration) float64 {
 }
 
 // noteTimely takes in a reply that is not late.
-func (in *intake) noteTimely(delay, now time.Duration) {
+func (in *intake) noteTimely(onItsWay, quickest, now time.Duration) {
 	if late := in.late.Load(); late > 0 {
 		in.late.CompareAndSwap(late, late-1)
 	}
@@ -74,9 +76,11 @@ func (in *intake) noteTimely(delay, now time.Duration) {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.Crowded() || delay > intakeTarget {
+	in.leniency.note(in.window, leastIntake, now)
+	delay, target := max(onItsWay-quickest, 0), in.leniency.target(intakeTarget, quickest)
+	if in.Crowded() || delay > target {
 		in.crowded.note(now)
-		in.setWindow(in.window + windowStep(delay, intakeTarget))
+		in.setWindow(in.window + windowStep(delay, target))
 	} else if in.crowded.ago(now) > slowSpell {
 		in.narrow.Store(false)
 		in.setWindow(laneLimit)
@@ -144,7 +148,7 @@ func (c *Call) gaugeIntake(f flight, waited time.Duration) {
 		in.noteLate(f.address, c.now)
 	} else {
 		quickest := time.Duration(c.seat.lane.path.quickest.Load())
-		in.noteTimely(max(onItsWay-quickest, 0), c.now)
+		in.noteTimely(onItsWay, quickest, c.now)
 	}
 	c.intake.ticket.Leave()
 }

@@ -16,16 +16,28 @@ type machine struct {
 	random *rand.Rand
 	free   time.Duration // the link
 	calls  []*Call       // under way
+	detour longWay
+}
+
+// A longWay is what a reply takes beyond the link.
+type longWay struct{ least, spread time.Duration }
+
+func (d longWay) draw(random *rand.Rand) time.Duration {
+	if d.spread == 0 {
+		return d.least
+	}
+	return d.least + time.Duration(random.Int64N(int64(d.spread)))
 }
 
 const (
 	machineNodes = 120
+	lightLoad    = 0.2
 	resultTakes  = 2 * ms // of the link; a refusal takes a fifth
 )
 
-func newMachine(t *testing.T) *machine {
+func newMachine(t *testing.T, processes int) *machine {
 	m := &machine{random: rand.New(rand.NewPCG(1, 2))}
-	for range 4 {
+	for range processes {
 		w := newWorld(t)
 		w.spreadOver(machineNodes)
 		w.expect(request(wire.Get), "")
@@ -37,7 +49,7 @@ func newMachine(t *testing.T) *machine {
 			}
 			o.reply.(*wire.Response).Timed = true
 			m.free = max(m.free, w.now) + takes
-			return o.delayed(m.free - w.now)
+			return o.delayed(m.free - w.now + m.detour.draw(m.random))
 		}
 		m.worlds = append(m.worlds, w)
 	}
@@ -78,7 +90,7 @@ func (m *machine) offer(load float64, length time.Duration) (served, failed floa
 
 func TestAMachineWithASlowLinkRecoversFromAnOutage(t *testing.T) {
 	const load, outage = 0.67, 3 * time.Second
-	m := newMachine(t)
+	m := newMachine(t, 4)
 	m.offer(load, time.Second)
 	m.free += outage
 	if _, failed := m.offer(load, 16*time.Second); failed > 0 || len(m.calls) > 10 {
@@ -91,7 +103,7 @@ func TestAMachineWithASlowLinkRecoversFromAnOutage(t *testing.T) {
 }
 
 func TestAMachineThatAsksTooMuchStillFillsItsLinkWithValidReplies(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, 4)
 	m.offer(1.3, 6*time.Second)
 	if served, _ := m.offer(1.3, 4*time.Second); served < 0.95 {
 		t.Errorf("%.2f of the link is of use", served)
@@ -106,5 +118,31 @@ func TestOneSlowNodeNarrowsNoIntake(t *testing.T) {
 		w.start(request(wire.Get))
 		w.runFor(10 * ms)
 		equal(w, "the intake is narrow", w.session.intake.narrow.Load(), false)
+	}
+}
+
+// reroute cuts the link under a light load. It comes back by a route that no narrow window shortens.
+func (m *machine) reroute(longer longWay) (failed float64) {
+	m.offer(0.5, 3*time.Second)
+	m.free, m.detour = m.free+1500*ms, longer
+	_, failed = m.offer(lightLoad, 25*time.Second)
+	return failed
+}
+
+func TestALongerRouteAfterACutKeepsNoIntakeNarrow(t *testing.T) {
+	for _, longer := range []longWay{{least: 150 * ms}, {least: 200 * ms}, {least: 400 * ms}, {spread: 400 * ms}} {
+		m := newMachine(t, 1)
+		if failed := m.reroute(longer); failed > 0 || m.worlds[0].session.intake.narrow.Load() {
+			t.Errorf("with a detour of %v, %.2f of the link's calls have failed, and %d calls still wait", longer, failed, len(m.calls))
+		}
+	}
+}
+
+// With so many processes even the narrowest intakes leave a queue, which each may take for a longer route.
+func TestManyProcessesThatAskTooMuchStillFillTheirLinkWithValidReplies(t *testing.T) {
+	m := newMachine(t, 8)
+	m.offer(1.3, 10*time.Second)
+	if served, _ := m.offer(1.3, 4*time.Second); served < 0.95 {
+		t.Errorf("%.2f of the link is of use", served)
 	}
 }

@@ -13,10 +13,11 @@ import (
 type path struct {
 	quickest, until atomic.Int64
 
-	narrow  atomic.Bool // so the window caps the lane
-	mu      sync.Mutex
-	window  float64
-	crowded lately
+	narrow   atomic.Bool // so the window caps the lane
+	mu       sync.Mutex
+	window   float64
+	crowded  lately
+	leniency leniency
 }
 
 const quickestLasts = time.Minute
@@ -33,7 +34,8 @@ func (p *path) queued(took, now time.Duration) time.Duration {
 		p.quickest.Store(int64(took))
 		p.until.Store(int64(now + quickestLasts))
 	}
-	if excess := took - time.Duration(p.quickest.Load()); excess > patience {
+	quickest := time.Duration(p.quickest.Load())
+	if excess := took - quickest; excess > p.leniency.target(patience, quickest) {
 		return excess
 	}
 	return 0
@@ -52,11 +54,13 @@ func (l *lane) followPath(onItsWay, now time.Duration) {
 	if !p.narrow.Load() {
 		p.window = float64(l.Held())
 	}
-	delay := onItsWay
-	if !late { // in a lasting queue, even the quickest has waited
-		delay = max(onItsWay-time.Duration(p.quickest.Load()), 0)
+	quickest := time.Duration(p.quickest.Load())
+	if late { // in a lasting queue, even the quickest has waited
+		quickest = 0
+		p.leniency.revoke(now)
 	}
-	step := windowStep(delay, patience)
+	p.leniency.note(p.window, 1, now)
+	step := windowStep(max(onItsWay-quickest, 0), p.leniency.target(patience, quickest))
 	if step < 0 {
 		p.window = min(p.window, float64(l.Limit()+1)) // one far above the limit would take long to bite
 	}
@@ -78,6 +82,7 @@ func (l *lane) takeWindowOf(former *lane, now time.Duration) {
 	defer l.path.mu.Unlock()
 	if !l.path.narrow.Load() || l.path.crowded.ago(now) > slowSpell {
 		l.narrowTo(float64(former.Limit()), now)
+		l.path.leniency.revoke(now)
 	}
 }
 

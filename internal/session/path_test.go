@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -19,8 +20,14 @@ type crowd struct {
 
 // newCrowd returns one that has asked too much for a while.
 func newCrowd(t *testing.T) *crowd {
+	c := newCrowdOf(t, 48)
+	c.offer(tooMuch, 6*time.Second)
+	return c
+}
+
+func newCrowdOf(t *testing.T, processes int) *crowd {
 	c := &crowd{machine{random: rand.New(rand.NewPCG(1, 2))}, 1}
-	for range 48 {
+	for range processes {
 		w := newWorld(t)
 		w.expect(request(wire.Get), "")
 		w.runFor(time.Hour + time.Second - w.now)
@@ -31,11 +38,10 @@ func newCrowd(t *testing.T) *crowd {
 			o := serve(a, "fresh")
 			o.reply.(*wire.Response).Timed = true
 			c.free = max(c.free, w.now) + resultTakes
-			return o.delayed(c.free - w.now)
+			return o.delayed(c.free - w.now + c.detour.draw(c.random))
 		}
 		c.worlds = append(c.worlds, w)
 	}
-	c.offer(tooMuch, 6*time.Second)
 	return c
 }
 
@@ -77,5 +83,38 @@ func TestACrowdsLanesOpenOnceItAsksLess(t *testing.T) {
 		if l.path.narrow.Load() || l.Limit() < laneLimit {
 			t.Fatalf("a lane is still held to %d calls", l.Limit())
 		}
+	}
+}
+
+func TestALongerRouteAfterACutKeepsNoLaneNarrow(t *testing.T) {
+	for _, longer := range []longWay{{least: 250 * ms}, {least: 400 * ms}} {
+		c := newCrowdOf(t, 1)
+		c.reroute(longer)
+		if _, failed := c.offer(lightLoad, 5*time.Second); failed > 0 || c.lanes()[0].path.narrow.Load() {
+			t.Errorf("with a detour of %v, %.2f of the link's calls still fail", longer.least, failed)
+		}
+	}
+}
+
+// The window needs some seconds to tell a route from a queue, and then to grow.
+func TestALongerRouteAfterACutFailsNoCall(t *testing.T) {
+	if openbug.Reproduces(t, "calls have failed") {
+		return
+	}
+	if failed := newCrowdOf(t, 1).reroute(longWay{least: 300 * ms}); failed > 0 {
+		t.Errorf("%.2f of the link's calls have failed", failed)
+	}
+}
+
+// With no late reply the lane has no window, and falls to its floor until it forgets its quickest reply.
+func TestARouteThatGrowsLongerFailsNoCall(t *testing.T) {
+	if openbug.Reproduces(t, "calls have failed") {
+		return
+	}
+	c := newCrowdOf(t, 1)
+	c.offer(lightLoad, 3*time.Second)
+	c.detour = longWay{least: 450 * ms}
+	if _, failed := c.offer(lightLoad, 20*time.Second); failed > 0 {
+		t.Errorf("%.2f of the link's calls have failed", failed)
 	}
 }
