@@ -20,6 +20,8 @@ The window moves with each reply, as the intake's does, aims at a delay of 250 m
 | At 250 ms, and it does not go along | 477; 516; 520 |
 | Before, nine at once | 249 to 341 |
 | **After, nine at once** | 531 to 556 |
+| Before, on a machine with a load of 55 to 85 | 156 to 300, in six runs |
+| **After, beside each of those** | 501 to 539 |
 | After, eighteen at once | 176, and 280 to 490 |
 
 The test is unchanged, and demands 200. It failed that once with a sixth of a core for three nodes and 48 clients. Its link carries nearer to 600 calls than the 500 that it names.
