@@ -121,6 +121,7 @@ func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
 	w.script(served)
 	w.runFor(time.Second)
 	w.expect(r, "")
+	equal(w, "calls that still count as stranded", w.session.stranded.Load(), 0)
 }
 
 func TestACallAsksTheOthersWhenOneNodeLacksItsShard(t *testing.T) {

@@ -60,7 +60,9 @@ func TestARekeysBatchesUseTheAllowanceButDoNotOutrunIt(t *testing.T) {
 		"it has nearly stood still": {900 * ms, 500_000, 1, 2048},
 	} {
 		p, now, rows := admit.NewPacer(), time.Hour, 0
+		p.Allows(1, 500_000)
 		p.Allows(2, c.allowance)
+		p.Allows(3, 1_000) // it is no voter of this shard
 		for range 8 {
 			rows = p.RekeyRows(64, []wire.NodeID{1, 2}, c.shards)
 			work := time.Duration(rows) * perRow
