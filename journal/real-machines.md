@@ -18,6 +18,7 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 | J | The story has never run as it is deployed. What breaks at the peak with TLS, keys and an encrypted S3 target, and where does the time go then? A rehearsal on 12 small machines comes first. | As F, and 7 machines for the target |
 | K | On the same machines, what do callers see with `8f6e57b7` and with the build that has a short commit log, through a lost zone and a reboot? What breaks as the rate then rises? | As J |
 | L | K's new build opened quickly, and calls still failed. Is that for lack of spare cores, and what does the rebooted machine do meanwhile? A fifth of the nodes and shards get the same calls each, from all 2,000 processes, and then two thirds of them. | 12 machines of 4 cores for the nodes, and 16 for the load |
+| M | L failed no call once the voter that had stayed up led first. Does that hold at full size, where fewer machines take those shards, and over the whole story? | As J |
 
 ## A: where the time goes
 

@@ -62,6 +62,19 @@ func (r *Replica) placeInLine() int {
 	return place
 }
 
+// letPeersCampaign is for a replica that restores a majority after a reboot. Its node has cold caches and no connections,
+// and the calls of the whole outage wait. So a peer that has stayed up gets a campaign first, if its log can win.
+func (r *Replica) letPeersCampaign(now time.Duration) {
+	r.election.campaignAt = max(now, r.freeAt()) + 2*campaignRetry + BeatEvery
+}
+
+// expectVoter is that peer's side: one that has found no majority tries again at once.
+func (r *Replica) expectVoter(now time.Duration) {
+	if e := &r.election; e.campaigns > 0 && e.setbacks == 0 {
+		e.campaignAt = min(e.campaignAt, now+turnFor)
+	}
+}
+
 // freeAt is when the replica may help to elect any node.
 func (r *Replica) freeAt() time.Duration { return max(r.election.promisedUntil, r.forgotUntil) }
 

@@ -114,6 +114,7 @@ func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask, now time.Duration) {
 		r.releasePromise(to)
 		r.confirm(to, ask.Round, now)
 	}
+	r.expectVoter(now)
 	r.env.Send(to, wire.AnswerTopic, answer)
 }
 
@@ -235,6 +236,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 	}
 	if r.Joining(r.Self) || incomplete {
 		r.forgetPromises(now) // of the replica that this node had before, which a leader that was not asked counts on
+	}
+	if absent != 0 && !best.Behind(r.log.Last()) {
+		r.letPeersCampaign(now)
 	}
 	r.log.Header.Doubted = max(r.log.Header.Doubted, best.Index)
 	r.log.Header.Term, r.log.Header.Vote = term, uint64(r.Self)

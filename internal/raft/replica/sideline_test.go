@@ -201,3 +201,18 @@ func TestASidelinedNodeNeedsBothVotersBesideALearner(t *testing.T) {
 	g.rebootWith(3, disk, thirdSidelined)
 	g.wantStuck(3, 1)
 }
+
+func TestTheVoterThatHasStayedUpLeadsFirstAfterAReboot(t *testing.T) {
+	for away := time.Second; away < 3*time.Second; away += 100 * time.Millisecond {
+		g := newGroup(t)
+		g.sidelineThird()
+		disk := g.members[1].disk
+		g.members[1] = nil
+		g.run(away)
+		g.now -= time.Second // its forgotten promise has run while its store opened
+		g.rebootWith(1, disk, thirdSidelined)
+		g.now += time.Second
+		g.run(400 * time.Millisecond)
+		g.wantServing(2)
+	}
+}
