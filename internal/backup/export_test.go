@@ -43,3 +43,13 @@ func ReadFamily(b Bucket, stream uint64, shard wire.GroupID) error {
 	}
 	return j.family(Position{Shard: shard}, func(Note) {})
 }
+
+// CountUnmarked returns how many of some notes without a mark a restore takes.
+func CountUnmarked(notes []Note, mark Watermark, reaches ...wire.Reach) (int, error) {
+	a := arrivals{reaches, func() ([]Watermark, error) { return []Watermark{mark}, nil }}
+	unmarked := make([]numberedNote, len(notes))
+	for i, note := range notes {
+		unmarked[i].Note = note
+	}
+	return a.count(unmarked)
+}

@@ -70,7 +70,8 @@ func (a *arrivals) lag(note *Note) (bool, error) {
 	}
 	marks, err := a.watermarks()
 	covers := func(m Watermark) bool { return m.Range.Contains(note.Place) }
-	proves := func(m Watermark) bool { return covers(m) && m.Until >= note.Time }
+	// A watermark may be a former leader's, whose clock was ahead.
+	proves := func(m Watermark) bool { return covers(m) && m.Until > note.Time.Add(wire.ClockSlack) }
 	return slices.ContainsFunc(marks, covers) && !slices.ContainsFunc(marks, proves), err
 }
 
@@ -80,11 +81,17 @@ type numberedNote struct {
 }
 
 // count returns how many of a journal's unmarked notes a restore takes: all up to the last that has overtaken no write.
+// New rules go with the note before them. A split cannot, since the half that it keeps may have sent later writes.
 func (a *arrivals) count(unmarked []numberedNote) (int, error) {
-	for i := range slices.Backward(unmarked) {
-		if lags, err := a.lag(&unmarked[i].Note); !lags || err != nil {
-			return i + 1, err
+	taken := len(unmarked)
+	for i, note := range slices.Backward(unmarked) {
+		if note.Era != nil && note.Era.Child == 0 {
+			continue
 		}
+		if lags, err := a.lag(&note.Note); !lags || err != nil {
+			return taken, err
+		}
+		taken = i
 	}
-	return 0, nil
+	return taken, nil
 }

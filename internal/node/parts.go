@@ -96,6 +96,16 @@ func (s *shardGroup) ShipperOf(id wire.GroupID) *evidence.Shipper {
 // Tenure implements write.Log.
 func (g *group) Tenure() (term uint64, since time.Duration) { return g.term, g.tookOver }
 
+// OldestProposal implements upkeep.Shard.
+func (g *group) OldestProposal() memory.Time {
+	for i := range g.proposals {
+		if at := g.proposals[i].time; at != 0 { // a digest has none
+			return at
+		}
+	}
+	return memory.LastTime
+}
+
 // Route implements write.Log.
 func (s *shardGroup) Route(place memory.Hash, now time.Duration) *wire.Response {
 	s.noteTerm(now)

@@ -67,6 +67,13 @@ func TestARestoreHasAMovedMemoryWheneverTheClusterIsLost(t *testing.T) {
 		"put, erase":   func(c *cluster) { c.doBatch(put("new", time.Hour), eraseKey("old")) },
 		"erase, put":   func(c *cluster) { c.doBatch(eraseKey("old"), put("new", time.Hour)) },
 		"in two calls": func(c *cluster) { c.do(put("new", time.Hour)); c.do(eraseKey("old")) },
+		"logged slowly, past a watermark": func(c *cluster) {
+			for _, m := range c.members {
+				m.syncDelay = 5 * time.Second
+			}
+			c.leader().exchange(c.request(put("new", time.Hour), eraseKey("old"))) // its answer may come too late
+			c.wait(time.Second)
+		},
 	}
 	for name, move := range moves {
 		t.Run(name, func(t *testing.T) {

@@ -128,6 +128,8 @@ type Shard interface {
 	State() *shard.State
 	// Tenure returns the term in which the replica leads, or zero, and when it last began to.
 	Tenure() (term uint64, since time.Duration)
+	// OldestProposal returns the time of the first entry that it has yet to apply as the leader, or memory.LastTime.
+	OldestProposal() memory.Time
 	// HoldStill calls look while a snapshot of the store would agree with State.
 	HoldStill(look func())
 	// Claim returns the places that the replica holds or is about to.

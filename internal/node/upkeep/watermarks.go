@@ -62,7 +62,9 @@ func (r *Replica) renewWatermark(present memory.Time, now time.Duration) (renewe
 	if !replica.ServesAt(now) {
 		return false
 	}
-	mark := backup.Watermark{Range: state.Range(), Repairs: state.Repaired().Count, Sent: o.heldAfter, Until: present}
+	// A restore takes a note for whole once a watermark has passed it, so none passes an entry that is still being logged.
+	until := min(present, r.shard.OldestProposal())
+	mark := backup.Watermark{Range: state.Range(), Repairs: state.Repaired().Count, Sent: o.heldAfter, Until: until}
 	if len(o.runs) > 0 {
 		mark.Until = backup.TimeOfFirst(o.runs[0].changes) - 1
 	}
