@@ -5,7 +5,7 @@
 **Cause.** `LetheSession` lacked the two hooks by which the Agents SDK replaces a history. So the SDK cleared the thread, which checks no head, and then appended, which a fault or the guard could refuse.
 
 **Fix.** `Log.replace` appends the summary and erases the old keys in one batch, on the head's revision. If that takes over 1,000 operations, the first batch reserves the positions, and the erases come last.
-A compaction by hand gets no snapshot from the SDK, so it depends on the head that the read before the model's call saw. The session also has the hook that tells the runner its `limit`.
+A compaction by hand gets no snapshot from the SDK, so it depends on the head that [its first read](a-compaction-went-by-the-wrong-read.md) saw. The session also has the hook that tells the runner its `limit`.
 
 **Tried or weighed first.** A first position in the head would make any length atomic, but released handles would show the replaced messages.
 

@@ -1,5 +1,6 @@
 """LetheSession under the SDK's compaction, encryption and approvals. The SDK is imported late, as in turns.py."""
 
+import asyncio
 import itertools
 import json
 import random
@@ -29,7 +30,7 @@ async def turn(session, text):
     await Runner.run(Agent(name="a", model=ScriptedModel([[assistant_message("Noted.")]])), text, session=session)
 
 
-def compacting(session, meanwhile=lambda: None, due=True):
+def compacting(session, meanwhile=lambda: None, due=True, **more):
     """Compacts after each turn, through a client that calls no host. The summary quotes all that it was given."""
     import httpx2
     from agents import OpenAIResponsesCompactionSession
@@ -42,7 +43,7 @@ def compacting(session, meanwhile=lambda: None, due=True):
 
     client = AsyncOpenAI(api_key="none", http_client=httpx2.AsyncClient(transport=httpx2.MockTransport(answer)))
     options = {"client": client, "compaction_mode": "input", "should_trigger_compaction": lambda _: due}
-    return OpenAIResponsesCompactionSession("trip", session, **options)
+    return OpenAIResponsesCompactionSession("trip", session, **options, **more)
 
 
 def subclass(thread):
@@ -119,6 +120,43 @@ def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, othe
                     break
 
     on_a_loop(attempts)(proxy.url, other, owner)
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+@pytest.mark.parametrize("is_shown", [False, True])
+def test_a_turn_that_comes_after_any_read_of_a_compaction_is_kept(endpoint, other, owner, by_hand, is_shown):
+    from lethe.openai_agents import LetheSession
+
+    async def attempt(lethe, owner, reads):
+        anothers = encrypted(session_of(lethe, owner))
+        await anothers.add_items(said("first"))
+        left = [reads]
+
+        class Interrupted(LetheSession):
+            async def get_items(self, limit=None):
+                items = await super().get_items(limit)
+                left[0] -= 1
+                if left == [0]:
+                    await anothers.add_items(said("another's"))
+                    if is_shown:  # the app reads the same session beside the compaction
+                        await asyncio.create_task(super().get_items())
+                return items
+
+        session = encrypted(compacting(Interrupted(lethe.user(owner, ttl=600).thread("trip")), max_rollback_items=50))
+        with suppress(ConflictError):
+            await (session.run_compaction({"force": True}) if by_hand else turn(session, "second"))
+        items, has_come = await anothers.get_items(), left[0] <= 0
+        assert "first" in str(items)
+        assert "another" in str(items) if has_come else [each["type"] for each in items] == ["compaction"]
+        return has_come
+
+    async def attempts(lethe, _, owner):
+        reads = 1
+        while await attempt(lethe, f"{owner}{reads}", reads):
+            reads += 1
+        assert reads > 3
+
+    on_a_loop(attempts)(endpoint, other, owner)
 
 
 @on_a_loop

@@ -8,9 +8,16 @@ import sys
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
+from types import FrameType
 from typing import Any
 
 _REPLACING = {"_atomic_replace_items", "_replace_underlying_session_items", "_restore_underlying_session_items"}
+
+
+def compaction() -> FrameType | None:
+    """Gives the compaction that is calling, if one is."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return next((frame for frame in frames if frame.f_code.co_name == "_run_compaction_locked"), None)
 
 
 def is_replacing() -> bool:

@@ -1,6 +1,5 @@
 """A session for the OpenAI Agents SDK. It needs the extra "openai-agents"."""
 
-from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import takewhile
 from typing import Any
@@ -17,7 +16,7 @@ from agents.memory.session import _CompactionSnapshot
 
 from ._errors import ConflictError, LetheError, OutcomeUnknownError, StaleEpochError, TooLargeError
 from ._json import Json, encode
-from ._openai_callers import decryption, is_replacing
+from ._openai_callers import compaction, decryption, is_replacing
 from ._user.handles import AsyncThread, Thread
 from ._user.layout import Message
 from ._user.log import Head, View
@@ -37,7 +36,8 @@ class LetheSession(SessionABC):
         self.session_id = thread.id
         self.session_settings = coerce_session_settings(session_settings or {})
         self._log, self._thread = thread._log, AsyncThread(thread._log)
-        self._heads: deque[Head] = deque(maxlen=2)  # as the last two calls of get_items saw them
+        self._compaction: object = None  # the last that has read
+        self._summed_up: Head | None = None  # as that first saw it
         self._calls: set[str] = set()  # the ids of the tool calls that the handle holds
         self._owes_clear = False  # a compaction has asked for one, which goes into the batch of its summary
 
@@ -46,7 +46,10 @@ class LetheSession(SessionABC):
         if window := self._take_history_window():
             window.limit = limit
         view = await self._read(None if limit is None or limit < 0 else limit)  # as SQLiteSession
-        self._heads.append(view.head)
+        if (caller := compaction()) not in (None, self._compaction):
+            self._compaction, self._summed_up = caller, view.head
+        elif self._summed_up is None:  # a compaction is hidden if it reads in another task
+            self._summed_up = view.head
         return [each.content for each in view.messages]
 
     # As in the SDK's own sessions, a cancelled write is settled first, so the runner can read what became of it.
@@ -62,6 +65,8 @@ class LetheSession(SessionABC):
             await self._require_calls_of(plain, decrypt)
             await await_session_mutation(self._add(items))
         self._calls |= _calls_in(plain)
+        if self._compaction is None:
+            self._summed_up = None
 
     async def pop_item(self) -> TResponseInputItem | None:
         return await self._pop_item_with_validation()
@@ -114,10 +119,9 @@ class LetheSession(SessionABC):
         return any(getattr(type(self), name) is not getattr(LetheSession, name) for name in calls)
 
     async def _replace_all(self, items: list[TResponseInputItem]) -> None:
-        """The SDK reads before and after its model's call. The summary is of the first read."""
+        """The SDK reads several times, before and after its model's call. The summary may be of the first read."""
         view = await self._read(None)
-        summed_up = self._heads[0] if self._heads else view.head
-        if not await self._replace(summed_up, view.messages, items):
+        if not await self._replace(self._summed_up or view.head, view.messages, items):
             raise ConflictError("another request wrote to the session during its compaction, which changed nothing")
 
     async def _read(self, limit: int | None) -> View:
