@@ -463,6 +463,25 @@ async def test_a_turn_holds_what_it_reads_from_another_session(lethe, other, own
         await adk.say(trip, event.content.parts[0].text)
 
 
+@pytest.mark.parametrize(("lister", "deleter"), [("turn", "another"), ("turn", "turn"), ("another", "another")])
+def test_a_turn_holds_the_sessions_that_it_lists(endpoint, other, owner, lister, deleter):
+    from google.adk.errors import StaleSessionError
+
+    def by(who, call):
+        return call if who == "turn" else without_context(call)
+
+    async def turn(lethe, _, owner):
+        adk = Adk(lethe, owner)
+        await adk.sessions.create_session(**adk.user, session_id="health", state={"title": SECRET})
+        await adk.say(trip := await adk.create(), "What did we talk about?")
+        assert SECRET in str(await by(lister, adk.sessions.list_sessions(**adk.user)))
+        await by(deleter, adk.sessions.delete_session(**adk.user, session_id="health"))
+        with pytest.raises(StaleSessionError) if lister != deleter else nullcontext():
+            await adk.say(trip, SECRET)
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
 @on_a_loop
 async def test_a_turn_may_delete_a_session_that_it_has_read(lethe, other, owner):
     adk = Adk(lethe, owner)

@@ -24,11 +24,12 @@ from .._errors import (
     RevisionMismatchError,
     StaleEpochError,
 )
-from .._guard.notes import Labels
+from .._guard.notes import Labels, name_of
 from .._json import Json
 from .._operations import Get, List
 from .._results import Memory
 from .._session import Plan
+from .._user.held import Kind
 from .._user.layout import HEAD
 from .._user.log import Log, View, race
 from .._user.reading import Snapshot, Wanted, read_whole
@@ -105,6 +106,8 @@ class LetheSessionService(BaseSessionService):
         if user_id is None:
             raise InvalidRequestError("no list spans owners; give a user_id, and find the users with Lethe.owners")
         root, app_state = _state.root(app_name), await self._app_state(app_name)
+        # Only those that it knows: to list sessions and delete one is what other requests do all the time.
+        turns = possible_readers(lambda turn: is_known(turn) and self._is_for(turn, app_name, user_id))
 
         def build(snapshot: Snapshot) -> ListSessionsResponse:
             records: dict[Labels, list[Memory]] = {}
@@ -115,6 +118,10 @@ class LetheSessionService(BaseSessionService):
                 if head.key == HEAD and head.namespace[:-1] == (*root, "messages"):
                     state = shared | _state.in_records(records.get(_state.own(head.namespace), ()))
                     sessions.append(_session(app_name, user_id, head.namespace[-1], state, head))
+                    for turn in turns:
+                        turn.looked_at.add(head.namespace[-1])
+                        with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
+                            turn.log.work.hold(snapshot.found, [(name_of(head), head.revision, Kind.SOURCELESS)])
             return ListSessionsResponse(sessions=sorted(sessions, key=lambda each: (each.last_update_time, each.id)))
 
         owner, heads_and_state = self._owner(app_name, user_id), List(root, order="key", start="-", end=".")
