@@ -208,8 +208,8 @@ func (w *world) changePolicy() {
 	case err == nil:
 	case err.Code == memory.NeedsFloor, err.Code == memory.Conflict:
 		return // the checker demands the cause
-	case err.Code == memory.NotFound:
-		return // its set was refused, or a restore has lost it
+	case err.Code == memory.NotFound && call.Verb == wire.DeletePolicy && !w.hasSetPolicy(call.Policy.Namespace):
+		return
 	}
 	if call.Policy.Version > w.fleet.version {
 		w.must(call)
@@ -227,6 +227,13 @@ func (w *world) changePolicy() {
 		}
 		w.sleep(w.between(0, pollEvery))
 	}
+}
+
+// hasSetPolicy reports whether a policy on the namespace was ever confirmed.
+func (w *world) hasSetPolicy(ns memory.Namespace) bool {
+	return slices.ContainsFunc(w.history.Steps, func(step check.Step) bool {
+		return step.Call.Verb == wire.SetPolicy && step.Call.Policy.Namespace == ns && step.Reply.Err == nil
+	})
 }
 
 const reuseRefused Case = "re-keys refused for reusing a name"
