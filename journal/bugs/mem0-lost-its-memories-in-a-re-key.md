@@ -10,6 +10,6 @@ Released packages marked nothing. When the owner meets such a record with anothe
 
 **What failed first.** All unmarked records counted as the owner's, so it got and erased what released packages had saved for other `user_id`s.
 
-**Cost.** Up to three more requests for each such `user_id` that a `Memory` meets. A key that may not read the former name does not see the records that released packages saved under it; give that name as the `user_id`. Released packages show the mark as metadata. At store floor 6 each of the owner's reads is sent twice, since the first has `$or`.
+**Cost.** Up to three more requests for each such `user_id` that a `Memory` meets. A key that may not read that name [is refused](mem0-hid-released-memories-of-a-renamed-owner.md). Released packages show the mark as metadata. At store floor 6 each of the owner's reads is sent twice, since the first has `$or`.
 
 **Test.** `test_the_memories_follow_a_re_key_of_their_owner`, `test_unmarked_memories_follow_a_re_key_of_their_owner` and `test_the_owner_gets_no_unmarked_memory_of_another_user_id`.

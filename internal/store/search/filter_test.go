@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 var filterCases = []struct {
@@ -69,6 +70,15 @@ func TestFilter(t *testing.T) {
 				t.Errorf("%s on %s: want %t", c.filter, value, want)
 			}
 		}
+	}
+}
+
+func TestAFilterTellsTheHalvesOfSurrogatePairsApart(t *testing.T) {
+	if openbug.Reproduces(t, "one half matches another") {
+		return
+	}
+	if f, err := search.ParseFilter([]byte(`{"s":"\ud800"}`)); err == nil && f.Match([]byte(`{"s":"\ud801"}`)) {
+		t.Fatal("one half matches another")
 	}
 }
 

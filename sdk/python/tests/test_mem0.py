@@ -15,7 +15,7 @@ from conftest import dev, migrate, rename
 from test_adapters import stored, texts
 from turns import SECRET, example, mem0_memories
 
-from lethe import ConflictError, InvalidRequestError, Lethe
+from lethe import ConflictError, InvalidRequestError, Lethe, StaleEpochError
 
 
 @pytest.fixture
@@ -88,25 +88,72 @@ def test_the_owner_gets_no_unmarked_memory_of_another_user_id(mem0, other, owner
     assert stored(other, owner) == before
 
 
-def test_unmarked_memories_follow_a_re_key_of_their_owner(tmp_path):
+@pytest.mark.parametrize("ana", ["ana", "a\N{ZERO WIDTH NON-JOINER}na"])
+def test_unmarked_memories_follow_a_re_key_of_their_owner(tmp_path, ana):
+    old, new = f"old-{ana}", f"new-{ana}"
+
     def owners_texts(lethe):
-        return texts(mem0_memories().of(lethe.user("new-ana")).get_all(filters={"user_id": "new-ana"}))
+        return texts(mem0_memories().of(lethe.user(new)).get_all(filters={"user_id": new}))
 
     with dev(tmp_path, "--nodes=1", "--shards=1") as cluster:
         url = cluster.endpoints[0]
         with Lethe(url, version=2) as lethe:
-            save_as_released(lethe, "old-ana", "old-ana", "Has a bike")
-            save_as_released(lethe, "old-ana", "old-bo", SECRET)
+            save_as_released(lethe, old, old, "Has a bike")
+            save_as_released(lethe, old, "old-bo", SECRET)
             rename(url, "owners", "old-{id}", "new-{id}")
             assert owners_texts(lethe) == ["Has a bike"]
         subprocess.run(["lethe", "floor", "raise", "4", "--wait", "--evict", f"--endpoint={url}"], check=True)
         migrate(url, "commit", "owners")
         with Lethe(url, version=4) as lethe:
             assert owners_texts(lethe) == ["Has a bike"]
-            mem0_memories().of(lethe.user("new-ana")).reset()
-            assert {each.value["data" if "data" in each.value else "content"] for each in lethe.list("new-ana")} == {
-                SECRET
-            }
+            mem0_memories().of(lethe.user(new)).reset()
+            assert {each.value.get("data") or each.value["content"] for each in lethe.list(new)} == {SECRET}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new cluster has never known the former name")
+def test_unmarked_memories_of_a_renamed_owner_follow_it_to_another_cluster(endpoint, owner, tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0]) as lethe:
+        save_as_released(lethe, f"old-{owner}", f"old-{owner}", SECRET)
+        rename(url, "owners", "old-{id}", "new-{id}")
+        subprocess.run(["lethe", "floor", "raise", "4", "--wait", "--evict", f"--endpoint={url}"], check=True)
+        migrate(url, "commit", "owners")
+        lines = subprocess.check_output(["lethe", "export", "-o", new := f"new-{owner}", f"--endpoint={url}"])
+    subprocess.run(["lethe", "import", "-", f"--endpoint={endpoint}"], input=lines, check=True)
+    with Lethe(endpoint) as lethe:
+        assert texts(mem0_memories().of(lethe.user(new)).get_all(filters={"user_id": new})) == [SECRET]
+
+
+@pytest.mark.parametrize("change", ["own delete", "another's update", "many runs"])
+def test_an_erase_of_something_else_stops_no_add(mem0, other, owner, change):
+    [added] = mem0().add("Has a bike", user_id="ana", infer=False)["results"]
+    memory = mem0()
+    memory.search("bike", filters={"user_id": "ana"})
+    match change:
+        case "own delete":
+            memory.delete(added["id"])
+        case "another's update":
+            mem0().update(added["id"], "Has a car")
+        case "many runs":
+            for run in range(101):
+                memory.add("Hello", user_id="ana", run_id=f"{run}", agent_id="a", infer=False)
+    other.erase_key(owner, ["facts"], "seat")
+    assert memory.add("Likes tea", user_id="ana", infer=False)["results"]
+
+
+@pytest.mark.parametrize("then", ["add", "delete and add"])
+@pytest.mark.parametrize("held_by", ["add", "search"])
+def test_the_erase_of_an_anchor_alone_stops_who_holds_its_memory(mem0, other, owner, held_by, then):
+    """So it is for a memory that came just after a delete had listed the keys."""
+    memory = mem0()
+    [added] = (memory if held_by == "add" else mem0()).add(SECRET, user_id="ana", infer=False)["results"]
+    if held_by == "search":
+        memory.search(SECRET, filters={"user_id": "ana"})
+    [anchor] = other.get(owner, ["mem0", "memories"], added["id"]).memory.ancestors
+    other.erase_key(owner, *anchor)
+    if then == "delete and add":
+        memory.vector_store.delete(added["id"])
+    with pytest.raises(StaleEpochError):
+        memory.add(SECRET, user_id="ana", infer=False)
 
 
 @pytest.mark.parametrize("user_id", ["ana", None])

@@ -50,6 +50,19 @@ def secured(tmp_path_factory):
         yield cluster
 
 
+def test_mem0_does_not_guess_whose_a_user_id_is_that_its_key_may_not_ask_for(secured):
+    from turns import mem0_memories
+
+    with Lethe(secured.url, api_key=secured.key, ca=secured.ca) as lethe:
+        lethe.put("ana", ["mem0", "memories"], "1", {"data": "Has a bike", "user_id": "old-ana"}, ttl=600)
+        memory = mem0_memories().of(lethe.user("ana"))
+        for call in memory.reset, lambda: memory.get_all(filters={"user_id": "ana"}):
+            with pytest.raises(ForbiddenError, match="old-ana"):
+                call()
+        mem0_memories().of(lethe.user("ana"), user_id="old-ana").reset()
+        assert not lethe.list("ana", ["mem0"])
+
+
 def test_the_client(secured, connect):
     strict = ssl.create_default_context(cafile=secured.ca)
     strict.verify_flags |= ssl.VERIFY_X509_STRICT  # the default from Python 3.13

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import time
 
 import pytest
@@ -101,6 +102,18 @@ def test_a_handed_guard_knows_of_a_delete_before_its_runs_first_read(store, grap
     with store.resume(guard), pytest.raises(StaleEpochError):
         graph.invoke(say("queued"), on(f"{owner}/trip"))
     assert not graph.get_state(on(f"{owner}/trip")).values
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the worker dates the delete by two clocks")
+def test_a_handed_guard_knows_of_that_delete_though_its_givers_clock_is_ahead(store, graph, other, owner):
+    def request(_):
+        delete_elsewhere(other, owner)
+        return store.guard_for(owner)
+
+    guard = json.loads(RunnableLambda(request).invoke(None))
+    guard["began"]["at"] += 600
+    with store.resume(json.dumps(guard)), pytest.raises(StaleEpochError):
+        graph.invoke(say("queued"), on(f"{owner}/trip"))
 
 
 def test_a_handed_guard_minds_no_delete_before_its_run(store, graph, other, owner):

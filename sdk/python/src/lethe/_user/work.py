@@ -69,6 +69,7 @@ class Work:
         self._ttl, self._keep_until_erased = ttl, keep_until_erased
         self._guard, self._held = _Lineage(Run()), Held(client, owner)
         self._sender = Sender(client, self._guard, owner, None)
+        self._anchors: dict[Labels, Labels] = {}  # by the namespace that is derived from them
         self._turn = threading.Lock()
         self._async_turns: WeakKeyDictionary[asyncio.AbstractEventLoop, asyncio.Lock] = WeakKeyDictionary()
 
@@ -86,6 +87,13 @@ class Work:
         async with self._async_turns.setdefault(asyncio.get_running_loop(), asyncio.Lock()):
             return await self.client._arun(plan)
 
+    def overlook_anchors(self, anchors: Labels, anchored: Labels) -> None:
+        """The records of `anchored` are derived only from empty ones in `anchors`, and so count as plain.
+
+        The anchors are not held, since their erase matters only as far as it takes a record that is.
+        """
+        self._anchors[anchored] = anchors
+
     def hold(self, reply: Found | Page, records: Iterable[tuple[Name, int, Kind]]) -> None:
         """Notes a read that did not go through `batch`."""
         self._guard.read(self.owner, reply, ())
@@ -93,7 +101,7 @@ class Work:
 
     def hold_memories(self, reply: Found | Page, memories: Sequence[Memory]) -> None:
         self._guard.read(self.owner, reply, memories)
-        self._held.read(reply.epoch, _versions(memories))
+        self._held.read(reply.epoch, self._versions(memories))
 
     def batch(
         self,
@@ -189,7 +197,7 @@ class Work:
         if not (notes := self._guard.owners.get(self.owner)):
             return  # no put is sent before the first read
         for put in (op for op in ops if isinstance(op, Put)):
-            held_as = Kind.DERIVED if _kind_of(put, kind) is Kind.DERIVED else Kind.SOURCELESS
+            held_as = Kind.DERIVED if self._kind_of(put, kind) is Kind.DERIVED else Kind.SOURCELESS
             self._held.read(max(epoch, notes.epoch), [(name_of(put), NO_REVISION, held_as)])
 
     def _note(self, ops: list[Operation], results: list[Any], kind: Kind) -> None:
@@ -197,18 +205,23 @@ class Work:
         for result in results:
             if isinstance(result, Found | Page):
                 memories = result.memories if isinstance(result, Page) else [result.memory] if result.memory else []
-                self._held.read(result.epoch, _versions(memories))
+                self._held.read(result.epoch, self._versions(memories))
         for op, result in zip(ops, results, strict=True):
             if isinstance(op, EraseKey) and isinstance(result, Erased):
                 self._held.erased(result.epoch, *name_of(op))
-            elif isinstance(op, Put) and isinstance(result, Written):
-                self._held.saved(result.epoch, name_of(op), result.revision, _kind_of(op, kind))
+            elif isinstance(op, Put) and isinstance(result, Written) and not self._is_anchor(op):
+                self._held.saved(result.epoch, name_of(op), result.revision, self._kind_of(op, kind))
 
+    def _is_anchor(self, put: Put) -> bool:
+        return name_of(put)[0] in self._anchors.values()
 
-def _kind_of(put: Put, kind: Kind) -> Kind:
-    """A piece of a thread's message is derived only from that message, which is held too."""
-    return Kind.DERIVED if put.derived_from and kind is Kind.PLAIN else kind
+    def _kind_of(self, put: Put, kind: Kind) -> Kind:
+        """A piece of a thread's message is derived only from that message, which is held too."""
+        return self._kind_at(name_of(put), is_derived=bool(put.derived_from)) if kind is Kind.PLAIN else kind
 
+    def _kind_at(self, name: Name, *, is_derived: bool) -> Kind:
+        return Kind.DERIVED if is_derived and name[0] not in self._anchors else Kind.PLAIN
 
-def _versions(memories: Sequence[Memory]) -> list[tuple[Name, int, Kind]]:
-    return [(name_of(each), each.revision, Kind.DERIVED if each.derived else Kind.PLAIN) for each in memories]
+    def _versions(self, memories: Sequence[Memory]) -> list[tuple[Name, int, Kind]]:
+        named = ((name_of(each), each) for each in memories)
+        return [(name, each.revision, self._kind_at(name, is_derived=each.derived)) for name, each in named]

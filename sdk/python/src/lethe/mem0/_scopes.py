@@ -8,6 +8,7 @@ A memory is derived from an anchor for each way to delete it. What a program der
 among its ancestors, and goes with their erase even after the memory has expired.
 """
 
+import ast
 import hashlib
 import json
 import time
@@ -35,7 +36,6 @@ from .._json import Json
 from .._operations import Check, EraseKey, Get, List, Operation, Put
 from .._results import Memory
 from .._user.handles import User
-from .._user.held import Kind
 from .._user.log import race
 from .._user.reading import MOST, Wanted, read_whole
 from ._filters import all_of
@@ -55,6 +55,8 @@ class Scope:
         self.user, self.root, self.user_id = user, root, user_id
         self._is_guest = user_id != user.owner
         self._is_owners_name = {user_id: True}  # by the user_ids that it has met in records of earlier releases
+        self._anchors = *root, "scopes"
+        user._work.overlook_anchors(self._anchors, (*root, "memories"))
 
     def has(self, value: Json) -> bool:
         user_id = value.get("user_id")
@@ -73,8 +75,13 @@ class Scope:
         try:
             theirs = work.run(_calls.single(work.client, name, nothing), writes=False)
         except NameRetiredError as refusal:
-            return str(refusal).endswith("; use " + json.dumps(work.owner, ensure_ascii=False))
-        except (ForbiddenError, InvalidRequestError, TooLargeError):
+            return _successor_in(refusal) == work.owner
+        except ForbiddenError as cause:
+            raise ForbiddenError(
+                f"an earlier release has saved memories here for the user_id {name!r}, which may be this owner's "
+                "former name; give that as the user_id, or use a key that may read the owner of that name"
+            ) from cause
+        except (InvalidRequestError, TooLargeError):
             return False
         [ours] = self._ask(nothing)
         return bool(theirs.owner_id == ours.owner_id)
@@ -106,12 +113,9 @@ class Scope:
         return self.as_read(value) | {_GUEST: self._is_guest}
 
     def save_memories(self, puts: Sequence[Put]) -> None:
-        """A delete by their ids erases them by their keys too, so the handle need not watch their sources."""
         derived = [replace(put, derived_from=self._anchors_of(put.value)) for put in puts]
         anchors = dict.fromkeys(name for put in derived for name in put.derived_from)
-        self.save_new(
-            [*(Put(*name, {}, ttl=_ANCHOR_SECONDS, index=False) for name in anchors), *derived], Kind.SOURCELESS
-        )
+        self.save_new([*(Put(*name, {}, ttl=_ANCHOR_SECONDS, index=False) for name in anchors), *derived])
 
     def _anchors_of(self, value: Json) -> list[Name]:
         ids = sorted(_ids_in(value | {"user_id": None}))
@@ -121,15 +125,15 @@ class Scope:
     def _anchor(self, ids: Iterable[str], *, is_guest: bool) -> Name:
         """It is a hash, since an ancestor's name lasts as long as what was derived from it."""
         scope = json.dumps([self.user_id if is_guest else None, *sorted(ids)])
-        return (*self.root, "scopes"), hashlib.sha256(scope.encode()).hexdigest()[:32]
+        return self._anchors, hashlib.sha256(scope.encode()).hexdigest()[:32]
 
-    def save_new(self, puts: Sequence[Put], kind: Kind = Kind.PLAIN) -> None:
+    def save_new(self, puts: Sequence[Put]) -> None:
         """Waits while another user_id, who has found itself alone, erases the collection."""
-        revision, work = 0, self.user._work
+        revision = 0
         for rest in race():
             time.sleep(rest)
             with suppress(RevisionMismatchError):
-                work.run(work.batch([Check(self.root, _NOTICE, if_revision=revision), *puts], kind=kind), writes=True)
+                self.user.batch([Check(self.root, _NOTICE, if_revision=revision), *puts])
                 return
             [found] = self._ask(Get(self.root, _NOTICE))
             revision = found.memory.revision if found and found.memory.value == self.user_id else 0
@@ -207,6 +211,12 @@ class Scope:
     def _ask(self, *ops: Operation) -> list[Any]:
         work = self.user._work
         return work.run(_calls.batch(work.client, work.owner, ops), writes=False)
+
+
+def _successor_in(refusal: NameRetiredError) -> object:
+    """The name is quoted as in Go, which escapes more than JSON does, and only as Python would."""
+    _, _, quoted = str(refusal).partition("; use ")
+    return ast.literal_eval(quoted) if quoted else None
 
 
 def _ids_in(value: Json) -> set[str]:
