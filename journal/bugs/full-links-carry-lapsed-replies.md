@@ -22,14 +22,15 @@ The window moves with each reply, as the intake's does, aims at a delay of 250 m
 | **After, nine at once** | 531 to 556 |
 | Before, on a machine with a load of 55 to 85 | 156 to 300, in six runs |
 | **After, beside each of those** | 501 to 539 |
-| After, eighteen at once | 176, and 280 to 490 |
+| Without the window, eighteen at once | 198 to 425 |
+| After, eighteen at once, twice | **176**, and 280 to 490; 409 to 529 |
 
-The test is unchanged, and demands 200. It failed that once with a sixth of a core for three nodes and 48 clients. Its link carries nearer to 600 calls than the 500 that it names.
+The test is unchanged, and demands 200. It failed that once with a sixth of a core for three nodes and 48 clients, and why that run was so slow is not known. Its link carries nearer to 600 calls than the 500 that it names.
 
 **Why not 150 ms.** A delay may be none of the lane's making, as when a route changes. Lanes have always let 250 ms pass, and a lower aim would hold such a lane to one call.
 
 **Cost.** If a reply comes too late, and the path then stays over 250 ms slower for another cause, a busy lane falls to one call where it kept up to 20. That ends within a minute, when its quickest trip is measured anew.
-So on a full link that they share, older clients should get more than newer ones. Neither was measured.
+So on a full link that they share, older clients should get more than newer ones. Neither was measured, nor was `.ci/overload` run again.
 
 **Left.** Leaders still change while a link is full. In the model, the link serves 70 to 90% for a few seconds in each minute, as the quickest trips are renewed.
 
