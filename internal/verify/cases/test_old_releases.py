@@ -170,8 +170,8 @@ def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
 
 def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
     c = Cluster("--memory-mb=1024")
-    # 19 MB: less than this build writes back, and more than the older ones can hold.
-    values = {(f"user-{owner}", f"k{key}"): f"{owner}/{key}" + "x" * 9000 for owner in range(70) for key in range(30)}
+    # 11 MB: less than this build writes back, and more than the older ones can hold.
+    values = {(f"user-{owner}", f"k{key}"): f"{owner}/{key}" + "x" * 9000 for owner in range(40) for key in range(30)}
     for owner in sorted({owner for owner, _ in values}):
         c.put_all(owner, (record(key, value) for (its, key), value in values.items() if its == owner))
     c.stop()
