@@ -134,3 +134,30 @@ func TestTheRetryOfALostPutRevivesNoEndedThread(t *testing.T) {
 	}
 	w.mustPass(w.retriable(put("other", time.Hour))())
 }
+
+func TestTheRetryOfALostTouchUndoesNoShortenedDeadline(t *testing.T) {
+	for shortened, inThread := range map[string]bool{"k": false, "another of its thread": true} {
+		t.Run(shortened, func(t *testing.T) {
+			save := func(key string, ttl time.Duration) wire.Op {
+				op := put(key, ttl)
+				if inThread {
+					op = in("thread", op)
+					op.ExpiresWith = new(op.Namespace)
+				}
+				return op
+			}
+			first := save("k", time.Hour)
+			w := newWreck(t, func(c *cluster) { c.do(first) })
+			extend := w.retriable(wire.Op{Kind: wire.Touch, Namespace: first.Namespace, Key: first.Key, Lifetime: first.Lifetime})
+			w.loseAfter(func() {
+				w.mustPass(extend())
+				w.do(save(shortened, 5*time.Minute))
+			})
+			w.repair()
+			w.wait(wire.DefaultNotAfter)
+			if code := extend(); code != memory.OutcomeUnknown {
+				t.Errorf("the retry gets %q", code)
+			}
+		})
+	}
+}

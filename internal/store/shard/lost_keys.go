@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -24,11 +26,11 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 	if repair.Missed == 0 || from > repairedAt || req.Fingerprint == 0 {
 		return false, nil
 	}
-	if undoes, err := st.undoesKeptDeadline(place, req); undoes || err != nil || !req.Erases() && !req.Reopens() {
-		return undoes, err
-	}
 	v := barrier.Read(st.batch, st.rules.Barrier(), st.time, 0)
 	o := v.Owner(place)
+	if undoes, err := st.undoesKeptDeadline(o, req); undoes || err != nil || !req.Erases() && !req.Reopens() {
+		return undoes, cmp.Or(err, v.Err())
+	}
 	if req.Reopens() {
 		closedSinceLoss := o.Closed() && erase.TimeOf(st.batch, place, o.Epoch(), st.time) >= repair.LostAfter
 		return closedSinceLoss, v.Err()
@@ -50,12 +52,12 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 	return false, v.Err()
 }
 
-// undoesKeptDeadline reports whether a request puts a name, or into a thread, whose deadline a missed write has brought forward.
+// undoesKeptDeadline reports whether a request puts or touches a name, or a thread, whose deadline a missed write has brought forward.
 // The repair has left evidence of those for imports.
-func (st *step) undoesKeptDeadline(place memory.Hash, req *wire.Request) (bool, error) {
+func (st *step) undoesKeptDeadline(o *barrier.Owner, req *wire.Request) (bool, error) {
 	for i := range req.Ops {
-		for _, scope := range st.deadlineScopes(place, req, &req.Ops[i]) {
-			stored := st.batch.Get(layout.Imported(place, scope))
+		for _, scope := range st.deadlineScopes(o, req, &req.Ops[i]) {
+			stored := st.batch.Get(layout.Imported(o.Place(), scope))
 			if stored == nil {
 				continue
 			}
@@ -71,19 +73,27 @@ func (st *step) undoesKeptDeadline(place memory.Hash, req *wire.Request) (bool, 
 	return false, nil
 }
 
-func (st *step) deadlineScopes(place memory.Hash, req *wire.Request, op *wire.Op) (scopes []memory.Hash) {
-	if op.Kind != wire.Put || op.Line != nil {
+func (st *step) deadlineScopes(o *barrier.Owner, req *wire.Request, op *wire.Op) (scopes []memory.Hash) {
+	if op.Kind != wire.Put && op.Kind != wire.Touch || op.Line != nil {
 		return nil
+	}
+	r, place := st.rules.Barrier(), o.Place()
+	var thread *memory.Namespace // by its origin
+	if op.ExpiresWith != nil {
+		thread = new(r.Threads().Origin(req.NameOf(op), *op.ExpiresWith))
 	}
 	if name, status := st.names().Resolve(req.NameOf(op)); status != rekey.Gone {
 		for _, alias := range st.names().Aliases(name) {
 			scopes = append(scopes, erase.Scope(st.rules.Hasher, place, alias.Namespace, alias.Key))
 		}
+		if op.Kind == wire.Touch {
+			if live, alive := o.Alive(req.NameOf(op)); alive {
+				thread = live.TouchedWith()
+			}
+		}
 	}
-	if op.ExpiresWith != nil {
-		r := st.rules.Barrier()
-		origin := r.Threads().Origin(req.NameOf(op), *op.ExpiresWith)
-		scopes = append(scopes, erase.WordsScope(r.LifetimeScope(place, origin)))
+	if thread != nil {
+		scopes = append(scopes, erase.WordsScope(r.LifetimeScope(place, *thread)))
 	}
 	return scopes
 }
