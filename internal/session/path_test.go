@@ -118,3 +118,20 @@ func TestARouteThatGrowsLongerFailsNoCall(t *testing.T) {
 		t.Errorf("%.2f of the link's calls have failed", failed)
 	}
 }
+
+// A stall's replies are all late, as a full link's are. The lane has not regrown by the next one, so its backlog adds up.
+func TestALongRouteThatKeepsStallingFailsNoCall(t *testing.T) {
+	if openbug.Reproduces(t, "calls have failed") {
+		return
+	}
+	const load = 0.35
+	c := newCrowdOf(t, 1)
+	c.detour = longWay{least: 200 * ms}
+	c.offer(load, 3*time.Second)
+	for range 8 {
+		c.free = c.worlds[0].now + time.Second
+		if _, failed := c.offer(load, 4*time.Second); failed > 0 {
+			t.Fatalf("%.2f of the link's calls have failed", failed)
+		}
+	}
+}
