@@ -23,7 +23,7 @@ Each bug's own script was run again by its fixer, and by a tester who had not wr
 That run left out the scripts of replication, the fence and load, which their testers had rerun earlier. The six that show are open: `found` after a re-key,
 times without seconds, a re-key onto a closed name, a tenant's templates, a death and a reboot among three, and a proof's date.
 
-### What is open
+### What was open then
 
 The worst are these. The first three were new finds, and none has had a fix built.
 
@@ -53,7 +53,7 @@ Three began at once on `8f6e57b7`, for 50 minutes each. They found 28 bugs that 
 | Clients and connectors | 11; nine are fixed | 746,115 entries under 189 faults, and 31,176 turns beside 72 re-keys |
 | The operator's tools | 10; eight are fixed, one of them in part | 24 straight rises, 7,787 erases in the feed, and a restore of 281,342 memories |
 
-Each group of fixes then had a new tester, who tested for 20 to 35 minutes and mended what they found. Nearly every group had caused new bugs.
+Each group of fixes then had a new tester, who tested for 15 to 35 minutes and mended what they found. Nearly every group had caused new bugs.
 
 | Fixes | Finds | The worst | Mends tested again |
 |---|---|---|---|
@@ -114,3 +114,91 @@ the latch, two optional fields over HTTP, and a few records of the adapters and 
 - One random run lost service in a lost zone, 3 s after two cancelled drains. The shards were probably still crowded there; that was not proved.
 - Three tests failed on overloaded cores, and passed alone: a bounded listing of namespaces (twice), and two of the JavaScript saver's. The latter's errors were not kept.
 - Several first tests passed without their fix, and were rewritten.
+- The third full CI passed at `1f40479c`. On another machine it then failed, by [that listing's test](bugs/a-test-of-large-listings-needs-a-quick-machine.md), so all of this part landed only with the next.
+
+## Part 2: speed at the limits, and the rest of part 1
+
+It is still store version 7.
+
+### The floors
+
+| | `8f6e57b7` | Now | Floor | Held |
+|---|---|---|---|---|
+| [A reboot](reboots.md): opens in; the longest call, s | 2.5 to 3.0; 3.8 to 4.3 | 0.5 to 1.0; 1.2 to 1.8 | 1.0; 2.0 | In three alternating runs. After a minute of lag it opened in 1.3. |
+| With a quarter of a core: failed calls | 31,000 to 40,000 | 0 | 0 | Yes |
+| [An outage](after-an-outage.md), medians: the longest call; failed | 29.5 s; 36,797 | 4.0 s; 0 | 7 s; 1,000 | Yes |
+| [Full size](real-machines.md#j-to-m-as-it-is-deployed): answered | Spoilt by our script | 99.966%, none wrong | 99.9% | Yes |
+| Full size: a reboot beside a lost zone | About 110,000 for two | 21,168 and 0; at a fifth of the size 0, 0 and 0, against 4,791 | A hundredth | **Not shown at full size** |
+| [`concurrent`](the-turn.md) | | 5%, 5% and 0% dearer | 3% | **No.** It is the price of the short commit log. |
+
+Of the goals, a turn of `day` is 4 to 9% cheaper, and 19 to 22% with `Unhurried`. `day` is 1.5 to 1.9 times PostgreSQL, and not 2.0. The processes' CPU fell by 6%, and not by half.
+The work on a re-key's tail shows on one machine, and not at full size. The rare failure of `day` did not show in 46 runs. `day` and `concurrent` were timed at `d9716fee`, before the later changes to the client.
+
+### What is fixed
+
+- A restore keeps a batch whole while increments arrive. A touch hides no collision. Emptied founders that hear their cluster found no other.
+- A repeat's epoch, a rolling restart beside a hung target, a fencing raise to 6, a put-back target after a restart, retries after a repair, and increments before wrong clocks.
+- The listed bugs of the commands, and those of conversations but for a restore to before a prune, a message of 5 MB of quotes, and five false refusals.
+- Found on the way: a large shard's backup never ended, a rebooted node led too soon, a control group's move to lost voters never ended, and a full link carried lapsed replies. The last was the test that failed one run in 30.
+
+### What is open
+
+These wait for store version 8, by an argument or a failed attempt in their files: a repair that tears a batch, its feed, a prolonged retention, zones of 3, 1 and 1 nodes,
+a partial cut beside a reboot, named old packages behind a proxy, the old `lethe mcp`, and a restore to before a prune.
+
+**This part's changes caused these, which `8f6e57b7` does not have:**
+
+- A distant client whose link stalls again and again fails 3 to 9% of its reads. After a cut, a route that is 300 ms longer refuses calls for 10 s. Both come from the windows that keep a full link useful.
+  Those stay, since an overloaded link or a starved client lost half of its calls or more without them.
+- If the newest mark of a shard's evidence is lost at the target while the one before it is still there, a restore after a loss within 4 s undoes that erase. A tester had to put the older mark back by hand. It has no test.
+- Perhaps: calls that wait out their time after a zone's return, and the control leader's trouble in a lost zone. Neither is traced, or has a test.
+
+Six small gaps in the adapters and commands are only in their bugs' files.
+
+### The testers
+
+Each read one group of changes, tested it on real processes, and mended what it found. No second tester has tried those mends, but for the client's.
+
+| Changes | Minutes | Finds | What held |
+|---|---|---|---|
+| The core, the start's promise and re-keys | 30 | 2; one is mended. Founders can still miss a cluster of `8f6e57b7`. | The promise check in four modes, with 87,757 calls. The promise's argument is sound, and a build that counts too early gave a stale read. |
+| Clients, the commit log and backups' chunks | 30 | 3; one is mended, and one in part. Eight chunks at once never ended on a slow link. | Three promise checks, and 1.8 GB through kills and rolls |
+| Restores | 20 | 5, mended. **Two revivals and two losses came from this part's fixes.** One mend reopened the false gap. | Moves beside splits, kills and backups |
+| Adapters and commands | 24 | 7; four are mended. One lost a turn. | 64 of 65 scripts in three runs; the other holds once it accepts ADK's wrapper |
+| The election after a reboot, and the lanes' windows | 15 | 1, open | 800 new seeds, and a promise check of 159,594 calls |
+
+Before those mends the promise check held with `-backup` and `-repair`. With `-s3` only its fifth run was clean, in one chapter on cores of its own; the others had met older bugs, the checker's, or time limits on starved cores.
+
+### Tests that were replaced
+
+| Test | Review |
+|---|---|
+| The listing's bound, at a twentieth of its size | Weaker, since it passed without a default bound. Mended, and reviewed again. |
+| The start's promise | Its check for a stale read could not fail. Mended, and reviewed again. |
+| Calls for a dead shard; a re-key's allowance | Three checks had been lost. Restored, and reviewed again. |
+| A journal after an adoption | Weakened, which hid a revival. Restored; the test that became an expected failure is not reviewed. |
+| The simulator's delete of a policy | It excused `not_found` without a cause. Mended, and not reviewed again. |
+| An older binary with less memory, now with 11 MB | As strict: it fails on `8f6e57b7`, and without its guard |
+| Founders, the straight rise, the files of the commit log, and the adapters' | As strict. Nothing shows any more that 1,100 JavaScript tasks fit the default timeout. |
+| A backup's first step, now of one chunk | Not reviewed |
+
+### Costs
+
+| Change | Cost |
+|---|---|
+| The short commit log | Up to half as many bytes again in a flood; a quarter more time for a bulk load; 2 to 4% of `concurrent` |
+| A batch stays whole | With S3 30 ms away, an erase just after its owner's put takes 0.44 s against 0.17 |
+| A repeat's epoch | While the target lacks an owner's erase, none of that owner's writes from Python or TypeScript is acknowledged |
+| Founders listen | A founding takes up to 2 s longer |
+| mem0's fixes | 0.3 to 1.2 ms a turn. The other adapters and both savers are within the noise. |
+| Machines | 513 core-hours of clusters, and about 41 of quiet benchmarks |
+
+More forms that `8f6e57b7` passes over were added: a time in a mark, fields in the bookmark, `home`, `disk.json`, probes and handed guards, a letter to voters, and mem0's anchors.
+
+### Bad runs
+
+- Our script left one node down in the old build's run at full size, which spoilt the only comparison on the same machines.
+- The first full CI, at `333eada2`, failed one case, whose set-up the short commit log had outdated. Its first mend was landed though it still failed.
+- Main was red for half an hour by two tests of the commands, and by seed 263, which showed an older bug.
+- `.ci/overload` failed one of two runs, with a gateway at 63% where it demands 70.
+- Twice a backup to SeaweedFS on two starved cores made no end within 150 s, once before the change to its chunks and once after. The logs were not kept, and it did not recur.

@@ -282,3 +282,80 @@ So the failed calls follow the time to open, which is now what stands in the way
 The third run loaded 52 million new records, and went through the processes' roll, a re-key beside 10,000 erases, and its rollback. All 57 million records were read back.
 Of 55 million calls 10 failed, in the rollback. Read p99 was 155 ms in the move and 262 in the rollback, against an echo's 91 and 109. The check took 10.5 s, the move 54 and the rollback 51.
 Its pages were of version 7, and F's of version 6.
+
+## J to M: as it is deployed
+
+These runs had TLS, an API key, nodes of the default memory with ids dealt to the zones in turn, and an encrypted target: SeaweedFS on seven machines. No clock was skewed, and the zones had no delay between them.
+Each build founded its own cluster, and did not roll from version 6. A reboot is a kill, the loss of the witness and of the kernel's cache, and a start about a second later.
+Each full run read all its records back, and **none of their 699 million calls was wrong.** With L and a rehearsal they took 513 core-hours.
+
+| | J | K, old | K, new | M |
+|---|---|---|---|---|
+| The build | `1f40479c` | `8f6e57b7` | `03542f18` | `657909ab` with `a77795b3` |
+| Machines | Their own | The same | for both | Their own |
+| Answered at the peak | 99.984% | 99.76%, and see below | 99.93% | 99.966% |
+| Failed: a zone's nodes restart | 0 | 0 | 5 | 0 |
+| Failed: a zone is cut off | 0 | 64,197 | 1,136 | **31,938** |
+| Failed: a machine reboots; then another | 24,783 | 207,729; 84,764 | 66,493; 41,605 | 21,168; 0 |
+| Their nodes open in, s | 2.3 to 6.2 | 1.8 to 7.3 | 0.9 to 3.3 | 0.8 to 1.5 |
+| Failed: the start, the return, the roll and the re-key | 0 | 1 | 421 | 837 |
+| Calm: read p99; the echo's, ms | 140; 77 | 42; 35 | 37; 32 | 39; 33 |
+| Calm: µs a turn in the nodes; in the processes | 1,775; 2,007 | 1,991; 2,163 | 2,016; 2,037 | 2,059; 2,064 |
+| The first backup, of 19 GB, s | Over 450 | 347 | 125 | 86 |
+| The move: 90%; all, s | 21; 66 | 28; 47 | 31; 72 | 29; 58 |
+| The rollback | 17; 78 | 25; 55 | 35; 71 | 31; 58 |
+
+**K's old run is spoilt.** Our script started one node before its former process had let go of a port, so it stayed down. Its 12 shards then had no majority for the 75 s of the cut, which is about 250,000 of the failed calls.
+So the two reboots cost the old build about 110,000, and the new one as many. The script was mended before the new build's run.
+
+### Where M's time went
+
+The hosts took 6% of a storage machine on average, and up to 71%. "Sending" is the tunnel's process.
+
+| Phase | Half, s | 90% | All | The limit | A storage machine: computing, sending, taken by the host, idle | Its disk: busy; MB/s written | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| The load | 38 | 42 | 50 | 6 s, as in F | 34%, 6%, 4%, 56% | 20%; 96 | More work: an owner of a million rows |
+| The first backup, by bytes | 32 | 49 | 86 | 30 s, through six tunnels at 106 MB/s | 49%, 12%, 6%, 33% | 24%; 12 | The same, presumably |
+| The check | 0.9 | 1.9 | 4.7 | 0.1 s | 57%, 12%, 7%, 24% | 26%; 26 | Not traced |
+| The move | 11 | 29 | 58 | 0.3 s | 57%, 12%, 7%, 25% | 25%; 23 | One shard, the same in both directions, and presumably such an owner's |
+| The rollback | 9 | 31 | 58 | 0.3 s | 54%, 12%, 7%, 27% | 26%; 21 | |
+| The read-back | 4.5 | 4.6 | 11 | 5 s | 18%, 4%, 3%, 75% | 0%; 0 | Those owners, a page at a time |
+
+The calls alone keep a machine 59% busy, so a re-key gives way to them, and is far from its limit by design. The last shard is now 1.9 to 2.5 times the 90%.
+But the old build was 1.7 to 2.2 on K's machines, and quicker than the new one there: **[the work on the tail](rekey-tail.md) does not show at full size.**
+
+| Calls a second, in K's new run | Read p50, p99, ms | The echo's | Put p50, p99 | Failed as the processes start; then | Storage machines idle |
+|---|---|---|---|---|---|
+| 333,000, with a target | 3.5, 37 | 3.1, 32 | 9, 80 | 0; 0 | 34% |
+| 450,000 | 8.4, 140 | 5.2, 68 | 34, 259 | 1,029; 0 | 21% |
+| 560,000 | 11, 259 | 6.3, 97 | 48, 393 | 399; 0 | 19% |
+| 587,000, in a closed loop | 14, 105 | 11, 76 | 70, 354 | 0; 0 | 16% |
+
+What breaks first is the start of 2,000 processes at once, which make 600,000 TLS handshakes: their turns cost 3,400 to 3,800 µs for 15 s, and the weakest load machines shed calls.
+A node's profile in calm is flat: a quarter is system calls, and encrypting 3%.
+
+### L: why a quick reboot still failed calls
+
+K's new nodes opened in 2 s, and their machine then stayed full for 15 s. Sixty nodes on 12 machines showed the same. Each row is one run, with three reboots in turn, all on the same machines.
+
+| | Opens in, s | Failed calls | The longest, s | Calls over 1 s |
+|---|---|---|---|---|
+| `03542f18` | 1 to 2 | 0; 198; **36,418** | 8.1; 10.1; 10.4 | 57,000; 77,000; 154,000 |
+| `8f6e57b7` | 1.5 to 6.7 | 144; 2,184; 2,463 | 10.0; 10.6; 11.2 | 86,000; 103,000; 118,000 |
+| With `a77795b3` | 0.8 to 1.7 | **0; 0; 0** | 4.7; 4.6; 5.2 | 26,000; 31,000; 37,000 |
+
+The rebooted nodes won half of their shards at once. A third of their CPU then went to 10,000 handshakes, and their caches were cold, while their peers' machines were a quarter idle.
+[Now the voter that has stayed up leads first](bugs/a-rebooted-node-leads-too-soon.md). The last row also had `333eada2`, so the two were not timed apart; the logs show who led.
+The runs at two thirds of the load were not needed.
+
+**Wrong guesses.** Run I had said that the failed calls follow the time to open. They did not. We then took the cause for a lack of spare cores, and had begun to design one queue for the whole fleet.
+
+### What stands in the way
+
+- **The control leader in a lost zone.** In M it was also the node on which leaders gather, with the lowest id, and its machine filled. Its shards served little for 20 s, which fits the cut's 31,938 failed calls.
+  [That is open](bugs/the-control-leader-chokes-in-a-lost-zone.md).
+- **A starved host beside a lost zone.** M's first reboot was over after about 6 s. The 21,168 failures in its stretch began 18 s after the kill, while a host took up to 63% of another machine, whose shards changed leaders for 10 s.
+  We attribute them by time and by the logs, since the report has no failures by shard. So a hundredth of the old build's failures is shown at a fifth of the size, and in one of M's two reboots.
+- **A few calls wait out their 10 s after a zone returns,** with no answer from a leader: 240 in K's new run and 40 in M, and none with older builds. That is not traced.
+- **The processes' CPU** fell by 6%, which is mostly the stand-in's own pacing. [A bare TLS exchange costs nearly half](client-costs.md).
+- **Read p99** was within 7 ms of the echo's in calm with a target, for both builds. In the first steady stretch, 15 s after the processes' start, it was 44 to 62 ms above.

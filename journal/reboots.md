@@ -19,6 +19,18 @@ The machine was quietest in the bold row: six other runs of this change and its 
 
 The zone caught up without a snapshot after that minute, in 4.9 s against 6.7. How long Raft's entries live is unchanged; only where they lie is.
 
+Later the builds took turns on eight cores of a quiet EPYC machine, each with a new cluster. Another outage was timed on other cores meanwhile.
+
+| | Opens in, s | The longest call, s | With a quarter of a core: failed calls | The flood: bytes written for a put and replica |
+|---|---|---|---|---|
+| `8f6e57b7` | 2.51; 3.02; 3.01 | 3.80; 4.28; 4.26 | 39,715; 36,376; 30,863 | 3,415; 3,458; 3,363 |
+| `32676c3d` | 0.77; 0.51; 0.96 | 1.29; 1.22; 1.75 | 0; 0; 0 | 5,038; 5,056; 4,879 |
+
+So a flood of 19,000 puts a second writes nearly half as much again, for the same CPU. The slower floods below wrote a sixth more.
+In that other outage, of 2.5 s at 5,500 HTTP calls a second, the old build failed 36,797, 586 and 58,377 calls, and the new one none. Their longest calls took 29.5, 5.7 and 44.4 s, against 4.0, 4.1 and 3.9.
+
+On real machines a quick start was [not enough](bugs/a-rebooted-node-leads-too-soon.md).
+
 ## The tails
 
 Write-back now begins at 24 MiB of tails. The first trial made that the tails' whole budget. By reading, writes would then wait at 36 MiB, and a start from an older binary's log

@@ -62,7 +62,7 @@ The likely cause of the stalls is still one fold of a large owner's old pages, w
 
 - **At the default pace the ratio is 3,** which is the limit above. Without any pace the tail takes 1.5 s, but its read p99 is 7 to 11 ms.
 - **In calm at `max` nothing was gained.** The re-key's own work makes calls wait a little, so it has between an eighth and three eighths of a core. The others end within a second, which leaves the ratio near 3.
-- No run on real machines had these changes when this was written.
+- **At full size no gain shows.** [On the same machines](real-machines.md#where-ms-time-went) the new build's passes were slower than the old one's, in one run each.
 
 | Idea | Why not |
 |---|---|

@@ -19,6 +19,8 @@ A part still begins again when its leader changes, since only the leader has the
 | Eight | 13.0; 12.4; 13.5 | 26; 32; 26 |
 | One, resting only for its processor time, in an earlier set | 18.9; 21.6; 21.7, against 19.9; 20.5; 19.9 | |
 
+At full size the first backup then took 125 and 86 s. `8f6e57b7` took 347 on the machines of the 125.
+
 **Wrong guess.** The last row was the first fix: we took the rests for the whole cause, since a step's wait for the target counts as work. It gained nothing here, and was not kept.
 
 **Test.** `TestABackupSendsAsManyChunksAtOnceAsItsNodeHasRoomFor`.

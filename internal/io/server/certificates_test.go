@@ -16,10 +16,10 @@ func TestANodeReportsItsOwnGatewayWithoutAConnection(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if used := oldestGateway(nil, inside, "node1:7500"); used.GatewayHost != "node1" || used.Gateway != certs.DatesOf(inside.Chain()[0]) {
+	if used := oldestGateway(nil, inside, "alder:7500"); used.GatewayHost != "alder" || used.Gateway != certs.DatesOf(inside.Chain()[0]) {
 		t.Errorf("the node reports %+v", used)
 	}
-	if used := oldestGateway(nil, nil, "node1:7500"); used.GatewayHost != "" {
+	if used := oldestGateway(nil, nil, "alder:7500"); used.GatewayHost != "" {
 		t.Errorf("a node without a gateway reports %+v", used)
 	}
 }
