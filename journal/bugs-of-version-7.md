@@ -202,3 +202,4 @@ More forms that `8f6e57b7` passes over were added: a time in a mark, fields in t
 - Main was red for half an hour by two tests of the commands, and by seed 263, which showed an older bug.
 - `.ci/overload` failed one of two runs, with a gateway at 63% where it demands 70.
 - Twice a backup to SeaweedFS on two starved cores made no end within 150 s, once before the change to its chunks and once after. The logs were not kept, and it did not recur.
+- The second full CI, at `ae8a03b7`, failed by seed 146, which showed [a bug of part 1](bugs/a-waiting-call-waits-again-for-each-look.md). Its fix came after the last tester.

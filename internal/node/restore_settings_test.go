@@ -181,3 +181,18 @@ func TestOnAFullTargetOnlyASmallBackupReplacesAnOverdueOne(t *testing.T) {
 		}
 	}
 }
+
+// A new leader first waits to hear of the nodes' keys, and looks again and again meanwhile.
+func TestACallThatHasWaitedForANewLeaderWaitsOnceForTheTarget(t *testing.T) {
+	c := newCluster(t, 3)
+	c.setTarget()
+	c.controlLeader().kill()
+	leader := c.controlLeader()
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.ProbedTopic } // so no pulse counts
+	began := c.now
+	set := &wire.BackupCall{Target: wire.Target{Location: "/backups", LagSeconds: 9}}
+	reply := ask[wire.Reply](leader, wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.SetTarget, Backup: set})
+	if took := c.now - began; reply.Err != nil || took > 5*time.Second {
+		t.Errorf("after %v the reply is %s", took, wire.JSON(reply))
+	}
+}

@@ -16,7 +16,12 @@ var ErrNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this gr
 
 // Call answers a call that its caller may make.
 func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
-	switch reply = c.date(call, c.onceSaved(call.Verb, reply)); {
+	c.dispatch(call, now, c.date(call, c.onceSaved(call.Verb, reply)))
+}
+
+// dispatch runs again for a call that must wait.
+func (c *Controller) dispatch(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
+	switch {
 	case !c.group.Leading():
 		c.redirect(now, reply)
 	case c.state.View() == nil:
@@ -28,7 +33,7 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 	case c.mayBeLate(call, now):
 		reply(wire.Reply{Err: write.ErrMayBeLate})
 	case (call.Verb == wire.GetStatus || call.Verb == wire.RaiseCertificateFloor) && c.AwaitsCheckIns(now), call.Verb == wire.SetTarget && c.awaitsKeyHolders(now):
-		c.Loop.At(now+wire.TickPeriod/4, func(now time.Duration) { c.Call(call, now, reply) })
+		c.Loop.At(now+wire.TickPeriod/4, func(now time.Duration) { c.dispatch(call, now, reply) })
 	case call.Verb.Reads():
 		c.group.Confirm(now, func(confirmed bool) {
 			if confirmed {
