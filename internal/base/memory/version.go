@@ -4,7 +4,7 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion = CertainVersion
+const StoreVersion = SteadyVersion
 
 // The store versions after the first, by what they brought. Each stays unused in
 // a shard until its log has that fence.
@@ -15,6 +15,7 @@ const (
 	PlainVersion   Version = 5 // plain rules for imports, names and runs, which the leader decides and logs
 	WholeVersion   Version = 6 // the fixes to version 5 that change what an entry does, most of them to keep threads whole
 	CertainVersion Version = 7 // what the store cannot prove, it refuses; its rules are listed below
+	SteadyVersion  Version = 8 // the fixes to version 7 that need a floor, such as moves that outlive a zone
 )
 
 // CountedSnapshots is the floor from which every binary counts the snapshots that it installs, and so notices a lost one.
@@ -141,6 +142,15 @@ const (
 
 	// TalliedDigests has a shard's digest take a sum of its rows' hashes, in place of the rows in order.
 	TalliedDigests = CertainVersion
+)
+
+// The rules of version 8.
+const (
+	// JointSwaps makes most of the voters that stay a quorum while a voter is replaced.
+	JointSwaps = SteadyVersion
+
+	// LatchedStores has a node mark its store so that older binaries stop before they touch it.
+	LatchedStores = SteadyVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

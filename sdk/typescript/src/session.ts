@@ -42,7 +42,7 @@ const LEAST_ATTEMPT_MS = 100; // a shorter one would mostly turn a refused write
 const MAX_LAPSES = 8;
 const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take
 const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the cluster remembers a write's id
-const STORE_VERSION = 7; // a cluster with a higher store floor refuses this package
+const STORE_VERSION = 8; // a cluster with a higher store floor refuses this package
 const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
 
 const NO_VERDICT = new Set([502, 503, 504]);

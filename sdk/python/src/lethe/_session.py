@@ -47,7 +47,7 @@ from ._tracing import CallSpan, find_tracer
 
 T = TypeVar("T")
 
-_STORE_VERSION = 7  # a cluster with a higher store floor refuses this package
+_STORE_VERSION = 8  # a cluster with a higher store floor refuses this package
 _MAX_LAPSES = 8
 _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _LEAST_ATTEMPT = 0.1  # seconds; a shorter one would mostly turn a refused write into one in doubt
