@@ -94,6 +94,8 @@ type Config struct {
 	Observer     Observer // may be nil
 	// BeforeLowering may be nil. It sees the exact epochs of a reply that will show lower ones, for the simulator's checker.
 	BeforeLowering func(exact *wire.Response, present memory.Time)
+	// MarkFloor may be nil. It durably notes the store floor beside the store.
+	MarkFloor func(memory.Version) error
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
 	BackupKeys vault.Keys // the one that the target should have comes first
@@ -202,6 +204,7 @@ type Node struct {
 	entryRoom      [4 << 10]byte
 	beatAt         time.Duration
 	latestPresent  memory.Time // that a read may have had, though the clock has since gone back
+	markedFloor    memory.Version
 	err            error
 }
 

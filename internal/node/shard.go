@@ -78,11 +78,11 @@ func (s *shardGroup) clear(b kv.Batch) error {
 
 // adopt takes on the next state, together with the writes that commit makes.
 func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
-	err := s.reads.Commit(next, commit)
-	if err == nil {
-		s.adopted(next)
+	if err := s.reads.Commit(next, commit); err != nil {
+		return err
 	}
-	return err
+	s.adopted(next)
+	return s.node.markFloor(next.StoreFence()) // a shard's log may bring it before a view does
 }
 
 func (s *shardGroup) adopted(next *shard.State) {

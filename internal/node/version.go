@@ -33,6 +33,15 @@ func checkBinary(binary, fence memory.Version) error {
 	return nil
 }
 
+// markFloor has older binaries stop before they open the store.
+func (n *Node) markFloor(fence memory.Version) error {
+	if fence < memory.MarkedStores || fence <= n.markedFloor || n.cfg.MarkFloor == nil {
+		return nil
+	}
+	n.markedFloor = fence
+	return n.cfg.MarkFloor(fence)
+}
+
 // openRows reads the store floor first, since to open the rows may rewrite them.
 func openRows(cfg Config, keys kv.Store) (*packed.Store, error) {
 	fence, err := storedFence(keys)

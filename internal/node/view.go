@@ -85,6 +85,9 @@ func (n *Node) useView(view *wire.View) error {
 	if err := checkBinary(n.cfg.StoreVersion, view.Orders.Fences.Store); err != nil {
 		return err
 	}
+	if err := n.markFloor(view.Orders.Fences.Store); err != nil {
+		return err
+	}
 	if view.Orders.Fences.Store >= memory.LinkedRows { // the view is stored, so no older binary gets past that check
 		if err := n.store.Latch(); err != nil {
 			return err

@@ -149,8 +149,8 @@ const (
 	// JointSwaps makes most of the voters that stay a quorum while a voter is replaced.
 	JointSwaps = SteadyVersion
 
-	// LatchedStores has a node mark its store so that older binaries stop before they touch it.
-	LatchedStores = SteadyVersion
+	// MarkedStores has a node mark its store with the floor, so that older binaries stop before they open it.
+	MarkedStores = SteadyVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

@@ -181,7 +181,7 @@ func takesNoWrites(err error) bool {
 // hasOvertaken reports whether a stopped original has gone on since it was copied, there or in another copy.
 func hasOvertaken(original, copied string) (bool, error) {
 	successor, left, leftErr := readNote(filepath.Join(original, leftName))
-	_, behind, behindErr := readNote(filepath.Join(original, behindName))
+	_, behind, behindErr := readNote(behindFile(original))
 	current, err := hasCommitsOf(copied, original)
 	return left && successor != copied || behind || !current, cmp.Or(leftErr, behindErr, err)
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/witness"
@@ -83,7 +82,13 @@ func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
 
 // behindFile keeps a store refused that its witness has shown to be old, since a reboot
 // voids the witness. It goes with the store's folder.
-func behindFile(dir string) string { return filepath.Join(StoreDir(dir), behindName) }
+func behindFile(store string) string {
+	path := filepath.Join(store, behindName)
+	if info, err := os.Stat(path); err == nil && info.IsDir() { // the mark of the floor has taken its place
+		return filepath.Join(path, "note")
+	}
+	return path
+}
 
 const behindName = "behind"
 
@@ -91,7 +96,7 @@ const behindName = "behind"
 func advise(cfg Config, err error) error {
 	switch dir := cfg.Dir; {
 	case errors.Is(err, node.ErrBehindWitness):
-		if err = WriteSynced(behindFile(dir), err.Error()); err == nil {
+		if err = WriteSynced(behindFile(StoreDir(dir)), err.Error()); err == nil {
 			err = forgetLeft(dir)
 		}
 		return errors.Join(behind(cfg), err)
@@ -115,14 +120,12 @@ func behind(cfg Config) error {
 	return errors.Join(fmt.Errorf("%w\nNo other node has them. Replace the folder %s by its latest copy, or restore a backup. "+
 		"To go on with this store, in which erased records may be back, delete %s and %s, and start the node again. "+
 		"If a later copy has used its backup target, first move that out of reach, and then run `lethe backup stop --target-lost`",
-		node.ErrBehindWitness, StoreDir(cfg.Dir), behindFile(cfg.Dir), path), unknown)
+		node.ErrBehindWitness, StoreDir(cfg.Dir), behindFile(StoreDir(cfg.Dir)), path), unknown)
 }
 
 func refuseDamaged(cfg Config) error {
 	dir := cfg.Dir
-	switch _, found, err := readNote(behindFile(dir)); {
-	case errors.Is(err, syscall.EISDIR):
-		return errLaterStore
+	switch _, found, err := readNote(behindFile(StoreDir(dir))); {
 	case err != nil:
 		return err
 	case found:
@@ -134,9 +137,6 @@ func refuseDamaged(cfg Config) error {
 	}
 	return damaged(dir, fmt.Errorf("the node last stopped because %s", cause))
 }
-
-// errLaterStore is for a store with a folder in place of that file. Older releases stop there too, before any write.
-var errLaterStore = fmt.Errorf("this lethe binary has store version %d, below the store floor of this directory; run a newer binary", memory.StoreVersion)
 
 // unreadableRoot is also what a binary below store version 7 records of a sound store that is above its floor.
 var unreadableRoot = regexp.MustCompile(`^the store is corrupt: the root of place \w+(: malformed encoding| is missing or cannot be decoded)$`)

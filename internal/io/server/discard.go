@@ -43,7 +43,7 @@ func Discard(dir string, force bool) error {
 	}
 	// The files are deleted, not set aside: no later erase would reach them.
 	for _, path := range files {
-		if err := os.Remove(path); err != nil {
+		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,13 @@
 package server_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/server"
 )
 
@@ -100,6 +102,7 @@ func TestAStartLeavesAStrangersFilesAlone(t *testing.T) {
 func TestAStartWritesNothingToAStoreOfALaterVersion(t *testing.T) {
 	d, dir := diary{T: t}, t.TempDir()
 	d.must(os.MkdirAll(filepath.Join(server.StoreDir(dir), "behind"), 0o700))
+	d.must(os.WriteFile(filepath.Join(server.StoreDir(dir), "behind", fmt.Sprint("floor-", memory.StoreVersion+1)), nil, 0o600))
 	err := server.Run(t.Context(), server.Config{Dir: dir, WitnessDir: t.TempDir(), Listen: "127.0.0.1:0"})
 	if err == nil || !strings.Contains(err.Error(), "run a newer binary") {
 		t.Errorf("the start ends with %v", err)

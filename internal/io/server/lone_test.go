@@ -42,7 +42,7 @@ func TestALoneNodeThatHasLostItsLatestWritesStops(t *testing.T) {
 	d.must(p.Start())
 	d.fill(diarist, "notes", 20, untilErased)
 	d.loseNewestLog(p)
-	note := filepath.Join(server.StoreDir(p.Dir), "behind")
+	note := filepath.Join(server.StoreDir(p.Dir), "behind", "note")
 	refuses := func(when string) {
 		d.must(p.Start())
 		select {
@@ -109,7 +109,7 @@ func TestALoneNodeRefusesTheOriginalOfACopyThatHasRun(t *testing.T) {
 	d.counts(diarist, "notes", 20)
 
 	p.Kill()
-	d.must(os.Remove(filepath.Join(server.StoreDir(original), "behind")))
+	d.must(os.Remove(filepath.Join(server.StoreDir(original), "behind", "note")))
 	d.startOn(p, original) // on purpose
 	d.counts(diarist, "notes", 10)
 }
@@ -169,7 +169,7 @@ func TestALoneNodeRefusesACopyThatHasBeenOvertaken(t *testing.T) {
 			d.must(p.ForgetWitness())
 			d.refusesOn(p, copied)
 
-			d.must(os.Remove(filepath.Join(server.StoreDir(copied), "behind")))
+			d.must(os.Remove(filepath.Join(server.StoreDir(copied), "behind", "note")))
 			d.startOn(p, copied) // on purpose
 			d.counts(diarist, "notes", 10)
 		})

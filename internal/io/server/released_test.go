@@ -2,12 +2,16 @@ package server_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +21,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -137,6 +142,37 @@ func (o operator) rollInVain(node *dev.Process) {
 	}
 }
 
+// startInVain starts the old binary on a store that is above its floor, which it must leave as it is.
+func (o operator) startInVain(node *dev.Process) {
+	mark := filepath.Join(server.StoreDir(node.Dir), "behind", fmt.Sprint("floor-", memory.StoreVersion))
+	devtest.Eventually(o.T, func() error { _, err := os.Stat(mark); return err })
+	node.Kill()
+	before := o.files(node.Dir)
+	o.startOn(o.binary, node)
+	<-node.Exited()
+	if after := o.files(node.Dir); node.Err() == nil || !maps.Equal(before, after) {
+		o.Errorf("the old binary ends with %v, and has made %x of %x: %s", node.Err(), after, before, node.Output())
+	}
+	o.startOn(devtest.Binary(o.T), node)
+}
+
+// files returns the hash of each file in a node's directory, but for its lock.
+func (o operator) files(dir string) map[string][sha256.Size]byte {
+	all := map[string][sha256.Size]byte{}
+	err := filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() || file.Name() == "lock" {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		all[path] = sha256.Sum256(data)
+		return err
+	})
+	if err != nil {
+		o.Fatal(err)
+	}
+	return all
+}
+
 func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	if *released == "" {
 		t.Skip("it needs -released; .ci/upgrade runs it")
@@ -183,6 +219,9 @@ func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	upgraded.holds(export)
 	upgraded.must("", fmt.Sprintf("floor raise --fleet store %d --wait", memory.StoreVersion))
 	upgraded.must(early, "import -")
+	if status.Floors.Store >= memory.MendedVersion {
+		old.startInVain(old.cluster.Nodes[2])
+	}
 	upgraded.holds(export)
 
 	for name, load := range map[string]func(operator){
