@@ -152,7 +152,7 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 }
 
 // runsAfter returns runs that hold all of a shard's notes after a position. Each adds some.
-// It also returns the last note that is marked.
+// It also returns the last note that is marked or final.
 func (j *journals) runsAfter(after Position) (needed []run, mark uint64, _ error) {
 	if err := j.checkAdopted(after.Shard); err != nil {
 		return nil, 0, err
@@ -183,7 +183,10 @@ func (j *journals) runsAfter(after Position) (needed []run, mark uint64, _ error
 	end, isCut := j.cut[after.Shard]
 	if !isCut {
 		end = mark
-		if runs, err = j.settled(after.Shard, runs, end); err != nil {
+		if runs, err = j.settled(after.Shard, runs, end); err == nil {
+			mark, err = lastFinal(b, runs, mark)
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 	}

@@ -128,6 +128,7 @@ type Shipment struct {
 	// Hurried sends the notes beside the checks of the target, and not after them. They may then reach
 	// a wrong one, where they confirm nothing.
 	Hurried bool
+	Early   bool               // its notes go ahead of increments that its mark waits for
 	Present func() memory.Time // dates its mark, unless it is nil
 	found   tail               // before it was shipped
 }
@@ -184,7 +185,7 @@ func (s *Shipment) Send(b Bucket) error {
 		}
 		return err
 	}
-	put := func() error { return putOnReserve(b, s.runName(s.Shipped+1, s.Last.Note), s.Notes) }
+	put := func() error { return s.putRun(b, !s.Early) }
 	identify := func() error { return CheckIdentity(b, s.Identity) }
 	children, err := s.children()
 	if err != nil {
@@ -240,7 +241,11 @@ func (s *Shipment) Finish(b Bucket) error {
 	if s.Present != nil {
 		end.Shipped = s.Present()
 	}
-	err := putOnReserve(b, s.markName(s.Last), end)
+	puts := []func() error{func() error { return putOnReserve(b, s.markName(s.Last), end) }}
+	if s.Early {
+		puts = append(puts, func() error { return s.putRun(b, true) })
+	}
+	err := together(b, puts...)
 	if err == nil && !s.found.adopted {
 		err = putJSON(b, s.flagName(adoptedFormat), true)
 	}

@@ -18,7 +18,42 @@ import (
 //  2. the increments of the owners that it erases from;
 //  3. its mark, without which nothing is confirmed.
 //
-// A restore takes notes that have no mark only as far as it has the writes before them.
+// A restore takes notes that have no mark only as far as it has the writes before them. But a target may
+// also lose a mark. So a run that waits for nothing more says that it is final, and then counts without one.
+
+// finality is a field of a run's last note, which older binaries pass over. It is no part of the Note, so no log gets it.
+type finality struct {
+	Final bool `json:"final"`
+}
+
+func (s *Shipment) putRun(b Bucket, final bool) error {
+	notes := s.Notes
+	if last := len(notes) - 1; final && last >= 0 {
+		var fields map[string]json.RawMessage
+		if err := json.Unmarshal(notes[last], &fields); err != nil {
+			return err
+		}
+		fields["final"] = wire.JSON(true)
+		notes = append(notes[:last:last], wire.JSON(fields))
+	}
+	return putOnReserve(b, s.runName(s.Shipped+1, s.Last.Note), notes)
+}
+
+// lastFinal returns the end of the last final run beyond a mark, or else that mark.
+func lastFinal(b Bucket, runs []run, mark uint64) (uint64, error) {
+	for _, r := range slices.Backward(runs) {
+		if r.last <= mark {
+			continue
+		}
+		switch notes, err := getOne[[]finality](b, r.name); {
+		case err != nil && !unusable(err): // whoever needs its notes reports the damage
+			return 0, err
+		case len(notes) > 0 && notes[len(notes)-1].Final:
+			mark = r.last
+		}
+	}
+	return mark, nil
+}
 
 // An Erased is an owner that a shipment erases from.
 type Erased struct {

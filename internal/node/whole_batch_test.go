@@ -93,6 +93,31 @@ func TestARestoreHasAMovedMemoryWheneverTheClusterIsLost(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost(t *testing.T) {
+	move := []wire.Op{put("new", time.Hour), eraseKey("old")}
+	for name, erase := range map[string]func(*cluster, *parcelTarget){
+		"alone":              func(c *cluster, _ *parcelTarget) { c.do(eraseKey("old")) },
+		"in a move":          func(c *cluster, _ *parcelTarget) { c.doBatch(move...) },
+		"while parcels fail": func(c *cluster, target *parcelTarget) { target.refuses = true; c.doBatch(move...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, target := newClusterWithOldMemory(t, 3)
+			before := maps.Clone(target.Bucket)
+			erase(c, target)
+			isMark := func(name string, _ []byte) bool { return strings.Contains(name, "/end/") }
+			maps.DeleteFunc(target.Bucket, isMark)
+			for name, object := range before {
+				if isMark(name, object) {
+					target.Bucket[name] = object
+				}
+			}
+			if tally := c.tallyOf(target); tally.Erased != 1 {
+				t.Errorf("a restore has %+v", tally)
+			}
+		})
+	}
+}
+
 func TestOnlyAnEraseThatSparesUnsentWritesCostsAParcel(t *testing.T) {
 	c, target := newClusterWithOldMemory(t, 1)
 	writes, owner := target.writes, c.owner

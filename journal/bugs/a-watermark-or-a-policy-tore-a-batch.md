@@ -10,6 +10,6 @@
 
 **What failed first.** The margin alone did not cover a batch that took 5 s to log.
 
-**Cost.** A restore's reported time may be earlier by one commit. If the newest mark is lost and the one before it is not, its erases count after 4 s instead of 2.
+**Cost.** A restore's reported time may be earlier by one commit. It also widened [the bug of a lost mark](a-lost-mark-undid-an-erase.md).
 
 **Tests.** `TestARestoreTakesUnmarkedNotesOnlyWithTheWritesBeforeThem`, and the slow batch in `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost`.

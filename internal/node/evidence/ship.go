@@ -195,6 +195,7 @@ func (s *Shipper) Ship(now time.Duration) {
 // If the erases spare writes that the target lacks, the leader sends those before the mark.
 func (s *Shipper) send(c *canvass) {
 	awaited := s.shard.AwaitedWrites(c.Shipment)
+	c.Early = awaited != 0
 	finished := func(err error, now time.Duration) { s.finish(c, err, now) }
 	s.shard.AtAnyTarget(func(b backup.Bucket) error {
 		if err := c.Send(b); err != nil {

@@ -51,7 +51,7 @@ var bugs = slices.Concat(
 	selectionBugs, refusalBugs, certificateBugs, shareBugs, packageBugs, pagingBugs, langGraphBugs, closingBugs, feedBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, doorBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, questionBugs, repairBugs,
+	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, restoreBugs, questionBugs, repairBugs,
 )
 
 func named(name string) (*bug, error) {
