@@ -21,4 +21,6 @@ up to three of each test, and 404 from the stories. They take 6 MB, or 550 KB pa
 Version 6's logs are in a third, which commit `390c69e1` recorded and hashed. Its tests left logs of up to 48 KB, from 300 tests. Six of each were drawn at random, or 40 of a test that makes over 100, which gave 1,199 logs in 700 KB.
 There was no greedy choice by coverage this time, and no extra stories: version 6's own seeded tests already cross threads, imports and restores. Version 7 was named before they were recorded, but from the frozen commit, so nothing of it is in them.
 
+Version 7's are in a fourth, drawn in the same way at `623c70bf`: 2,140 of 16,700 logs, from 522 tests. `8f6e57b7` replayed all 16,700 to the same hashes, so the two releases of that version apply entries alike.
+
 It does not cover the control group's log, or a shard that began as the child of a split.

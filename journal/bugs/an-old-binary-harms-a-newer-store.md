@@ -8,7 +8,7 @@ Without such a root it takes an annex for an owner, and puts two large values in
 
 **Fix.**
 
-- A node reads the floor before it opens its rows. It also stops, before any write, at a folder in place of `store/behind`, by which a later version can shut out every release since version 4.
+- A node reads the floor before it opens its rows. From floor 8 it marks its store with `store/behind/floor-8`. Every release since version 4 first reads `store/behind` as a note, and so stops before it writes. The real note has moved into that folder.
 - A store at floor 7 always has one root in the new form, the latch. So an old binary's census fails before it writes a row.
 - A `damaged` file that only says that a root cannot be decoded is checked by decoding all roots, and removed if they are sound. That needs no signature, since the check is exactly the claim.
 - An old binary gives an annex's pages an index, and version 7 never does. That mark costs no read, and travels with snapshots. A fold reads the pages of such an annex before it drops them.
@@ -22,4 +22,4 @@ With the real binaries, version 6 spoiled 106 annexes of one node, and version 7
 
 **Cost.** One key. The first start of a store that is already at floor 7 scans its roots, and reads one head for each owner with large values.
 
-**Tests.** `test_an_older_binary_with_less_memory_does_a_store_no_harm`, `TestADeleteTakesJustItsValueFromASharedPage`, `TestTheAnnexesThatAnOlderBinaryHasWrittenAreMended`, `TestANodeReadsTheFloorBeforeItWritesToItsStore`, `TestAStartWritesNothingToAStoreOfALaterVersion`.
+**Tests.** `test_an_older_binary_with_less_memory_does_a_store_no_harm`, `TestADeleteTakesJustItsValueFromASharedPage`, `TestTheAnnexesThatAnOlderBinaryHasWrittenAreMended`, `TestANodeReadsTheFloorBeforeItWritesToItsStore`, `TestAStartWritesNothingToAStoreOfALaterVersion`, and `TestWhatAReleasedBinaryStoredOpensWhole` with each release from version 4 on.

@@ -24,6 +24,7 @@ func TestLogsOfReleasedVersionsApplyAsTheyDid(t *testing.T) {
 	replayArchive(t, "testdata/released-logs.tar.zst") // versions 1 to 4
 	replayArchive(t, "testdata/released-logs-5.tar.zst")
 	replayArchive(t, "testdata/released-logs-6.tar.zst")
+	replayArchive(t, "testdata/released-logs-7.tar.zst")
 }
 
 func replayArchive(t *testing.T, path string) {

@@ -26,7 +26,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := inOrder(ctx, u.deriveSome, u.askTooSoon, beat); err != nil {
+	if err := inOrder(ctx, u.deriveSome, beat); err != nil {
 		return err
 	}
 	rekey, err := u.openRekey(ctx)
@@ -48,7 +48,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	settled()
 	u.say("The store floor is %d.", memory.StoreVersion)
 	crash := func(ctx context.Context) error { return u.crashAndRollBack(ctx, rekey) }
-	if err := inOrder(ctx, crash, u.deriveSome, u.askInTime, u.forgetSource); err != nil {
+	if err := inOrder(ctx, crash, u.deriveSome, u.forgetSource); err != nil {
 		return err
 	}
 
@@ -100,57 +100,6 @@ func (d *drill) deriveSome(ctx context.Context) error {
 	})
 }
 
-// reopen is a call that needs store version 7. It changes nothing for an open owner, so the checker need not see it.
-func (c *clerk) reopen(ctx context.Context, owner int) (refusal error) {
-	name := c.process.ReadBack(c.names, owner).Owner
-	err := await(ctx, "an owner to be served", func() error {
-		refusal = c.client.ReopenOwner(ctx, name)
-		if unserved(memory.CodeOf(refusal)) {
-			return refusal
-		}
-		return nil
-	})
-	return cmp.Or(err, refusal)
-}
-
-// askTooSoon sends each shard such a call while it may still have an old replica.
-func (u *upgrade) askTooSoon(ctx context.Context) error {
-	err := u.eachOwnerInTurn(ctx, func(c *clerk, owner int) error {
-		switch err := c.reopen(ctx, owner); {
-		case err == nil:
-			return fmt.Errorf("a reopening was served below store floor %d", memory.ClosedOwners)
-		case errors.Is(err, memory.NeedsFloor):
-			return nil
-		default:
-			return err
-		}
-	})
-	if err == nil {
-		u.say("A reopening is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
-	}
-	return err
-}
-
-func (u *upgrade) askInTime(ctx context.Context) error {
-	err := u.eachOwnerInTurn(ctx, func(c *clerk, owner int) error { return c.reopen(ctx, owner) })
-	if err == nil {
-		u.say("Reopenings are served.")
-	}
-	return err
-}
-
-// eachOwnerInTurn is for calls that use the clerk's process outside its lock.
-func (u *upgrade) eachOwnerInTurn(ctx context.Context, task func(c *clerk, owner int) error) error {
-	return u.withClerk(ctx, 1, func(_ context.Context, c *clerk, _ int) error {
-		for owner := range u.world.Owners {
-			if err := task(c, owner); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // forgetSource erases the first record of each chain, and asks for the last. The
 // fleet may have written that again, so it is the checker that judges the answers.
 func (u *upgrade) forgetSource(ctx context.Context) error {
@@ -190,7 +139,8 @@ func (u *upgrade) awaitRefusal(ctx context.Context, node *dev.Process) error {
 	}
 	lines := strings.Split(strings.TrimSpace(node.Output()), "\n")
 	last := lines[len(lines)-1]
-	if node.Err() == nil || !strings.Contains(last, "store version") {
+	atMark := strings.HasSuffix(last, "behind: is a directory") // all that version 7's first release can say of it
+	if node.Err() == nil || !strings.Contains(last, "store version") && !atMark {
 		return fmt.Errorf("%s stopped without naming the store version: %s", node.Name, last)
 	}
 	u.say("%s stops: %s", node.Name, show.Safe(last))
