@@ -31,7 +31,8 @@ const declaredLost wire.Verb = "nodes/declare-lost"
 // administer answers a call that may change something. The cluster's own have no actor.
 func (m *Machine) administer(call *wire.Call) wire.Reply {
 	reply := m.answer(call)
-	if call.By != (wire.Actor{}) {
+	isAnyWriters := call.Verb == wire.RegisterTemplates && m.floors.Store.Version >= memory.UnauditedTemplates // they could flush the trail
+	if call.By != (wire.Actor{}) && !isAnyWriters {
 		m.audit(call, reply.Err)
 	}
 	return reply

@@ -57,6 +57,7 @@ func (m *Machine) advanceFloor(f *floor.Floor) {
 		m.save(layout.ControlProofs.Key(uint64(len(m.proofs))), proof)
 		m.proofs = append(m.proofs, *proof)
 		m.dropRaise(f, raise)
+		m.dropKeylessTemplates() // those of keys that were revoked below its floor
 	}
 }
 

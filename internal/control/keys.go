@@ -169,6 +169,7 @@ func (m *Machine) revokeKey(id wire.KeyID) *memory.Error {
 	}
 	m.batch.Delete(layout.APIKey(id))
 	m.reviseKeys(left)
+	m.dropKeylessTemplates()
 	return nil
 }
 

@@ -171,6 +171,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	case result.Task.Kind == wire.OwnTask && result.Problem == "":
 		b.State, b.Target, b.Stream = wire.TargetActive, result.Task.Target, result.Task.Stream
 		m.inheritKeys(result.APIKeys)
+		m.dropKeylessTemplates()
 		if ahead := b.datedAhead(); m.mendsBackups() {
 			b.Kept = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return slices.Contains(ahead, kept.Time) })
 			b.Seen = b.Restore.Backup // this cluster's clocks may be ahead too

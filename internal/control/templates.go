@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -71,6 +72,23 @@ func (m *Machine) carryTemplates(spec wire.Migration) {
 	if mapping, err := rekey.Compile(spec); err == nil && mapping.RenamesOwners() {
 		m.templates = m.templates.Following(mapping.PrefixAfter)
 		m.save(layout.ControlTemplates.Key(), m.templates)
+	}
+}
+
+// dropKeylessTemplates lets an owner's name go with their last key. No item is missed for that,
+// since the list of their next key is held against all that they have.
+func (m *Machine) dropKeylessTemplates() {
+	if m.floors.Store.Version < memory.KeyedTemplates {
+		return
+	}
+	hasKey := map[string]bool{}
+	for _, k := range m.keys.Live {
+		hasKey[k.Owner] = true
+	}
+	rest := slices.DeleteFunc(slices.Clone(m.templates), func(list templates.List) bool { return list.Owner != "" && !hasKey[list.Owner] })
+	if len(rest) < len(m.templates) {
+		m.templates = rest
+		m.save(layout.ControlTemplates.Key(), rest)
 	}
 }
 

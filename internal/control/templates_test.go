@@ -91,3 +91,69 @@ func TestARestoreTakesOnTheLostClustersTemplates(t *testing.T) {
 	c.endTask(wire.OwnTask, wire.TaskResult{})
 	want(t, "the lists in its pulses", string(wire.JSON(c.Pulse().Templates)), lists)
 }
+
+// withDevices has two keys for ana, numbered 1 and 2, and a third for bo. Each has registered a list.
+func withDevices(t *testing.T, floor memory.Version) *cluster {
+	c := clusterAtFloor(t, floor)
+	c.ok(createKey(0, wire.KeySpec{Name: "root", Roles: []wire.Role{wire.AdminRole}}))
+	for i, owner := range []string{"ana", "ana", "bo"} {
+		create := createKey(i+1, wire.KeySpec{Name: "device", Roles: []wire.Role{wire.WriteRole}, Owner: owner})
+		c.ok(create)
+		register := onTemplates(wire.RegisterTemplates, "memories/{owner}")
+		register.By = wire.Actor{Key: create.Key.ID}
+		c.ok(register)
+	}
+	return c
+}
+
+func (c *cluster) revokeKey(i int) {
+	c.ok(wire.Call{Verb: wire.RevokeKey, Key: &wire.Key{ID: createKey(i, wire.KeySpec{}).Key.ID}})
+}
+
+func (c *cluster) wantTemplatesOf(owners string) {
+	c.t.Helper()
+	var got []string
+	for _, list := range c.ok(onTemplates(wire.ListTemplates)).Templates {
+		got = append(got, list.Owner)
+	}
+	want(c.t, "the owners with templates", strings.Join(got, " "), owners)
+}
+
+func TestAnOwnersTemplatesGoWithTheirLastKey(t *testing.T) {
+	c := withDevices(t, memory.KeyedTemplates)
+	c.revokeKey(1)
+	c.wantTemplatesOf("ana bo")
+	c.revokeKey(2)
+	c.Machine = load(t, c.store)
+	c.wantTemplatesOf("bo")
+}
+
+func TestTheTemplatesOfKeysThatWereRevokedBeforeGoAtTheRaise(t *testing.T) {
+	c := withDevices(t, memory.KeyedTemplates-1)
+	c.revokeKey(3)
+	c.wantTemplatesOf("ana bo")
+	c.raiseStoreFloorTo(memory.KeyedTemplates)
+	c.wantTemplatesOf("ana")
+}
+
+func TestARestoreKeepsOnlyTheTemplatesOfOwnersWithKeys(t *testing.T) {
+	c := withBackups(t, memory.KeyedTemplates, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+	plan := &wire.RestorePlan{Backup: 7, Claim: 5}
+	for _, owner := range []string{"ana", "bo"} {
+		plan.Templates = append(plan.Templates, wire.TemplateList{Templates: []string{"{owner}"}, Confinement: wire.Confinement{Owner: owner}})
+	}
+	c.endTask(wire.ListenTask, wire.TaskResult{})
+	c.endTask(wire.PlanTask, wire.TaskResult{Plan: plan})
+	c.obeyBackups()
+	saved := new(wire.SavedKeys)
+	saved.Live = []wire.Key{*createKey(1, wire.KeySpec{Owner: "bo"}).Key}
+	c.endTask(wire.OwnTask, wire.TaskResult{APIKeys: saved})
+	c.wantTemplatesOf("bo")
+}
+
+func TestKeysThatOnlyWriteAddNothingToTheAuditTrail(t *testing.T) {
+	for floor, entries := range map[memory.Version]int{memory.UnauditedTemplates - 1: 3, memory.UnauditedTemplates: 0} {
+		trail := wire.JSON(withDevices(t, floor).ok(wire.Call{Verb: wire.ListAudit}))
+		want(t, "the registrations in the trail", strings.Count(string(trail), string(wire.RegisterTemplates)), entries)
+	}
+}

@@ -19,7 +19,7 @@ func (c *cluster) tryCallWith(key *wire.Credential, call wire.Call) (reply wire.
 }
 
 func TestOnlyANewListOfTemplatesEntersTheAuditTrail(t *testing.T) {
-	c := newCluster(t, 1)
+	c := newClusterAt(t, memory.UnauditedTemplates-1) // from then on, none does
 	admin, tenant := c.confine("acme:")
 	entries := func() int { return len(c.callWith(admin, wire.Call{Verb: wire.ListAudit}).Audit) }
 	register := func(template string) wire.Call {

@@ -104,7 +104,7 @@ func (n *Node) route(from sender, req *request) {
 	case req.HasLongFilters():
 		s.parseInLane(req, doubt)
 	default:
-		s.takeParsed(req, req.ParseFilters(), doubt)
+		s.takeParsed(req, req.ParseFilters(s.Shown().StoreFence()), doubt)
 	}
 }
 
@@ -114,7 +114,7 @@ func (s *shardGroup) parseInLane(req *request, doubt time.Duration) {
 	if !n.hold(req) {
 		return
 	}
-	n.reads.ParseInLane(&req.Request, func(refusal *memory.Error) {
+	n.reads.ParseInLane(&req.Request, s.Shown().StoreFence(), func(refusal *memory.Error) {
 		n.loop.Post(func(time.Duration) {
 			if s.destroyed {
 				refusal = errNoReplica

@@ -2,9 +2,9 @@ package session
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -222,7 +222,9 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	}
 	j.attempt.NotAfter, j.attempt.Guard = cmp.Or(j.NotAfter, j.relay.notAfter(c)), j.Guard
 	if c.keyed {
-		j.identifyByKey(hasher)
+		if ops := j.identifyByKey(hasher); c.session.StoreFloor() >= memory.FingerprintedModels {
+			j.fingerprintModels(hasher, ops)
+		}
 	} else {
 		c.session.host.Random(j.attempt.ID[:])
 	}
@@ -231,11 +233,12 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 // IDOfKey returns the id of the request with an idempotency key.
 func IDOfKey(hasher memory.Hasher, key string) memory.Hash { return hasher.Text("idempotency:" + key) }
 
-func (j *dataJob) identifyByKey(hasher memory.Hasher) {
+// identifyByKey returns the hash of the operations.
+func (j *dataJob) identifyByKey(hasher memory.Hasher) memory.Hash {
 	j.attempt.ID = IDOfKey(hasher, j.IdempotencyKey)
 	ops := append(make([]byte, 0, j.attempt.Size()), "ops:"...)
 	for _, op := range j.Ops {
-		op.Embedding = op.Embedding.Floats() // a first attempt at store floor 6 had no model
+		op.Embedding = op.Embedding.Floats() // see fingerprintModels
 		if j.ComputedEmbeddings {
 			op.Embedding = nil
 		}
@@ -248,7 +251,21 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 		ops = codec.Append(ops, &op)
 	}
 	digest := hasher.Text(string(ops))
-	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
+	j.attempt.Fingerprint = wire.Fingerprint(digest)
+	return digest
+}
+
+// fingerprintModels takes in the models of the caller's own embeddings.
+func (j *dataJob) fingerprintModels(hasher memory.Hasher, ops memory.Hash) {
+	var models []byte
+	for i := range j.Ops {
+		if embedding := j.Ops[i].Embedding; embedding != nil && !j.ComputedEmbeddings {
+			models = strconv.AppendQuote(models, embedding.Model())
+		}
+	}
+	if models != nil {
+		j.attempt.Fingerprint = wire.FingerprintWithModels(ops, hasher.Text("models:"+string(ops[:])+string(models)))
+	}
 }
 
 func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {

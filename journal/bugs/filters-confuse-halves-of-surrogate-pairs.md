@@ -6,6 +6,6 @@
 
 **Cause.** A filter compares decoded strings, and each half decodes to U+FFFD.
 
-**Open.** Renewing reads log their filters, so another comparison needs a new store floor. To refuse such a filter would leave the one for U+FFFD wrong.
+**Fix.** From a shard's fence of store version 8, a half decodes to the three bytes that UTF-8 would give its number, in values and in the names of fields. To refuse such a filter would have left the one for U+FFFD wrong.
 
-**Test.** `TestAFilterTellsTheHalvesOfSurrogatePairsApart`, which is expected to fail.
+**Test.** `TestAFilterTellsTheHalvesOfSurrogatePairsApart`.

@@ -7,8 +7,8 @@
 **Cause.** Every registration was logged, and so audited. The trail guards only against one key alone.
 
 **Fix.** The leader answers a known or a refused list from its state, without the log. New lists take turns, as calls that bear on names do, so a burst of one new list is logged once.
-What remains is an entry for each new list, and the registry holds 2,304 at most. Leaving those out changes what an entry does, and so needs a new store version.
+That left an entry for each new list. From store floor 8 no registration is audited.
 
 **Tried first.** Every registration took a turn. Under `--quorum-reads` each then cost a round trip, and a tester of the fix held a policy up for 2 s with 1,000 callers on one machine.
 
-**Tests.** `TestOnlyANewListOfTemplatesEntersTheAuditTrail` and `TestKnownListsOfTemplatesShareOneRoundOfAQuorum`.
+**Tests.** `TestKeysThatOnlyWriteAddNothingToTheAuditTrail`, `TestOnlyANewListOfTemplatesEntersTheAuditTrail` and `TestKnownListsOfTemplatesShareOneRoundOfAQuorum`.

@@ -151,6 +151,24 @@ const (
 
 	// MarkedStores has a node mark its store with the floor, so that older binaries stop before they open it.
 	MarkedStores = SteadyVersion
+
+	// LatchedStores has a node mark its store so that older binaries stop before they touch it.
+	LatchedStores = SteadyVersion
+
+	// KeyedTemplates keeps a list of templates for one owner only while that owner has a key.
+	KeyedTemplates = SteadyVersion
+
+	// UnauditedTemplates leaves the registrations of templates out of the audit trail.
+	UnauditedTemplates = SteadyVersion
+
+	// AimedFindings has an erase seek a live record only where its name led in the era that it is aimed at.
+	AimedFindings = SteadyVersion
+
+	// FingerprintedModels has a repeat name the same models as the first request.
+	FingerprintedModels = SteadyVersion
+
+	// ExactFilters has a filter know a time without seconds, and tell the halves of surrogate pairs apart.
+	ExactFilters = SteadyVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

@@ -19,14 +19,14 @@ func (req *Request) HasLongFilters() bool {
 }
 
 // ParseFilters sets Filters, or returns the request's refusal.
-func (req *Request) ParseFilters() (refusal *memory.Error) {
-	req.Filters, refusal = shard.ParseFilters(&req.Request)
+func (req *Request) ParseFilters(fence memory.Version) (refusal *memory.Error) {
+	req.Filters, refusal = shard.ParseFilters(fence, &req.Request)
 	return refusal
 }
 
 // ParseInLane calls then, from any goroutine, with the outcome of ParseFilters or the lane's refusal.
 // It waits its turn as a read does even if the request writes, since nothing of that is logged yet.
-func (s *Server) ParseInLane(req *Request, then func(refusal *memory.Error)) {
+func (s *Server) ParseInLane(req *Request, fence memory.Version, then func(refusal *memory.Error)) {
 	lanes := s.lanes[long]
-	s.inLane(lanes, s.readWork(req, lanes), func(*admit.Ticket) { then(req.ParseFilters()) }, then)
+	s.inLane(lanes, s.readWork(req, lanes), func(*admit.Ticket) { then(req.ParseFilters(fence)) }, then)
 }

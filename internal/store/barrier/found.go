@@ -17,8 +17,16 @@ func (o *Owner) HasLive() (has, known bool) {
 
 // HasLiveIn is HasLive for what an erase of a namespace would cover at this moment.
 func (o *Owner) HasLiveIn(ns memory.Namespace, at erase.Moment) (has, known bool) {
-	scope := o.Names.at(at).Reach(ns, true)
-	return o.seekLive(o.Rows(scope, Newest), o.ErasedUpTo(ns), func(row *Row) bool { return o.Names.Covers(at, ns, row.name) })
+	withRetired, erasedUpTo := true, o.ErasedUpTo(ns)
+	switch {
+	case o.StoreFence < memory.AimedFindings:
+	case o.Names.standAsAt(at):
+		withRetired = false
+	default:
+		erasedUpTo = 0 // that goes by what the name means now
+	}
+	scope := o.Names.at(at).Reach(ns, withRetired)
+	return o.seekLive(o.Rows(scope, Newest), erasedUpTo, func(row *Row) bool { return o.Names.Covers(at, ns, row.name) })
 }
 
 func (o *Owner) seekLive(rows iter.Seq[*Row], erasedUpTo uint64, covered func(*Row) bool) (has, known bool) {

@@ -2,13 +2,11 @@ package search
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -70,15 +68,15 @@ func (d dialect) compareWith(bound gjson.Result) func(field gjson.Result) int {
 		number := parseDecimal(bound.Raw)
 		return func(field gjson.Result) int { return parseDecimal(field.Raw).compare(number) }
 	}
-	text := stringOf(bound)
+	text := d.textOf(bound)
 	instant, isTime := d.instant(text)
 	return func(field gjson.Result) int {
 		if isTime {
-			if other, ok := d.instant(stringOf(field)); ok {
+			if other, ok := d.instant(d.textOf(field)); ok {
 				return other.Compare(instant)
 			}
 		}
-		return strings.Compare(stringOf(field), text)
+		return strings.Compare(d.textOf(field), text)
 	}
 }
 
@@ -86,18 +84,10 @@ func (d dialect) instant(text string) (time.Time, bool) {
 	if d.verbatim {
 		return time.Time{}, false
 	}
-	return memory.ParseInstant(text)
-}
-
-// stringOf returns a string's text. After half of a surrogate pair gjson drops
-// the next escape, so those rare strings are decoded again.
-func stringOf(value gjson.Result) string {
-	if len(value.Raw) == len(value.Str)+2 || !strings.ContainsRune(value.Str, utf8.RuneError) {
-		return value.Str
+	if !d.loose && len(text) > toMinutes && text[4] == '-' && strings.IndexByte("Zz+-", text[toMinutes]) >= 0 {
+		text = text[:toMinutes] + ":00" + text[toMinutes:]
 	}
-	var text string
-	_ = json.Unmarshal([]byte(value.Raw), &text) // it is a valid string
-	return text
+	return memory.ParseInstant(text)
 }
 
 // appendCanonical appends a form that is the same for equal values, however
@@ -105,10 +95,10 @@ func stringOf(value gjson.Result) string {
 func (d dialect) appendCanonical(form []byte, value outline) []byte {
 	switch {
 	case value.Type == gjson.String:
-		if instant, ok := d.instant(stringOf(value.Result)); ok {
+		if instant, ok := d.instant(d.textOf(value.Result)); ok {
 			return append(instant.UTC().AppendFormat(append(form, '@'), time.RFC3339Nano), 0xff)
 		}
-		return appendText(form, stringOf(value.Result))
+		return appendText(form, d.textOf(value.Result))
 	case value.Type == gjson.Number:
 		n := parseDecimal(value.Raw)
 		return appendText(strconv.AppendInt(append(form, "-0+"[n.sign+1]), n.exponent, 10), n.digits)
@@ -119,7 +109,7 @@ func (d dialect) appendCanonical(form []byte, value outline) []byte {
 		}
 		return append(form, ']')
 	case value.IsObject():
-		fields := maps.Collect(value.fields)
+		fields := maps.Collect(d.fieldsOf(value))
 		form = append(form, '{')
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
 			form = d.appendCanonical(appendText(form, name), fields[name])

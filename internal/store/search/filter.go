@@ -46,6 +46,8 @@ type dialect struct {
 	// verbatim is versions 1 and 2: every dot leads into an object, a time is a
 	// string, a list has no members, and all but a field's own operators is a literal.
 	verbatim bool
+	// loose is versions 1 to 7: a time needs its seconds, and each half of a surrogate pair is U+FFFD.
+	loose bool
 }
 
 // A condition holds if a field at its path passes the test or, when negated, if none does.
@@ -64,10 +66,20 @@ type test func(field gjson.Result) bool
 // matches every value.
 func ParseFilter(text []byte) (*Filter, *memory.Error) { return dialect{}.parse(text) }
 
+// ParseFilterAt is ParseFilter for a shard with a store fence, where a leader of that version must give the same answers.
+func ParseFilterAt(fence memory.Version, text []byte) (*Filter, *memory.Error) {
+	return dialectAt(fence).parse(text)
+}
+
+func dialectAt(fence memory.Version) dialect { return dialect{loose: fence < memory.ExactFilters} }
+
+// IsFor reports whether the filter is as ParseFilterAt would give it.
+func (f *Filter) IsFor(fence memory.Version) bool { return f == nil || f.dialect == dialectAt(fence) }
+
 // ParseLoggedFilter compiles the filter of a batch that was logged below store
 // version 3, where what it matches can decide whether the batch's writes apply.
 func ParseLoggedFilter(text []byte) (*Filter, *memory.Error) {
-	return dialect{verbatim: true}.parse(text)
+	return dialect{verbatim: true, loose: true}.parse(text)
 }
 
 func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
@@ -106,7 +118,7 @@ func (f *Filter) Conditions() int { return f.count }
 func (f *Filter) ReadsValues() bool { return f.readsValues }
 
 func (f *Filter) addAll(object outline) (err *memory.Error) {
-	for field, wanted := range object.fields {
+	for field, wanted := range f.fieldsOf(object) {
 		switch {
 		case (field == "$or" || field == "$not") && !f.verbatim:
 			err = f.addConnective(field, wanted)
@@ -140,7 +152,7 @@ func (f *Filter) add(path []byte, wanted outline) *memory.Error {
 	case f.verbatim:
 	case wanted.IsObject() && !isConnective(path, wanted) && wanted.holdsOperator():
 		// {"a": {"b": {"$gt": 1}}} is {"a.b": {"$gt": 1}}.
-		for name, inner := range wanted.fields {
+		for name, inner := range f.fieldsOf(wanted) {
 			if len(path)+1+len(name) > maxPathBytes {
 				return memory.Errorf(memory.TooLarge, "filter has nested fields whose names come to more than %d bytes; write them as one name, with dots", maxPathBytes)
 			}
@@ -310,7 +322,7 @@ func (d dialect) anyAt(pace Pace, object gjson.Result, path string, passes test)
 		if last := len(steps) - 1; last >= 0 {
 			steps[last].end = min(steps[last].end, at)
 		}
-		name := stringOf(gjson.Parse(literal))
+		name := d.textOf(gjson.Parse(literal))
 		if rest, ok := strings.CutPrefix(path, name); !ok || rest != "" && rest[0] != '.' || d.verbatim && strings.Contains(name, ".") {
 			continue
 		}

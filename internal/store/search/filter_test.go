@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/search"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 var filterCases = []struct {
@@ -73,13 +72,48 @@ func TestFilter(t *testing.T) {
 	}
 }
 
+func wantFromItsFloor(t *testing.T, filter, value string, below, from bool) {
+	t.Helper()
+	for fence, want := range map[memory.Version]bool{memory.ExactFilters - 1: below, memory.ExactFilters: from} {
+		if f, err := search.ParseFilterAt(fence, []byte(filter)); err != nil || f.Match([]byte(value)) != want {
+			t.Errorf("%s on %s at floor %d: want %t, and the error is %v", filter, value, fence, want, err)
+		}
+	}
+}
+
 func TestAFilterTellsTheHalvesOfSurrogatePairsApart(t *testing.T) {
-	if openbug.Reproduces(t, "one half matches another") {
-		return
+	for filter, value := range map[string]string{
+		`{"s":"\ud800"}`:                  `{"s":"\ud801"}`,
+		`{"s":"\ufffd"}`:                  `{"s":"\udc00"}`,
+		`{"s":{"$in":["\ud800\n"]}}`:      `{"s":["\ud801\n"]}`,
+		`{"s":{"$gte":"\ud801"}}`:         `{"s":"\ud800"}`,
+		`{"s":{"$contains":"\ud800"}}`:    `{"s":"a\ud801b"}`,
+		`{"s":{"$icontains":"A\ud800B"}}`: `{"s":"a\ud801b"}`,
+		`{"\ud800":1}`:                    `{"\ud801":1}`,
+		`{"a":{"\ud800":{"$gt":0}}}`:      `{"a":{"\ud801":1}}`,
+		`{"a":{"$eq":{"\ud800":"x"}}}`:    `{"a":{"\ud801":"x"}}`,
+	} {
+		wantFromItsFloor(t, filter, value, true, false)
 	}
-	if f, err := search.ParseFilter([]byte(`{"s":"\ud800"}`)); err == nil && f.Match([]byte(`{"s":"\ud801"}`)) {
-		t.Fatal("one half matches another")
+	for filter, value := range map[string]string{
+		`{"s":"\ud800"}`:                          `{"s":"\uD800"}`,
+		`{"s":"\ufffd\ud83d\ude00\u00e9"}`:        `{"s":"�😀é"}`,
+		`{"s":"\ud800\ud83d\ude00\u0041\/\"\\u"}`: `{"s":"\ud800😀A/\u0022\u005cu"}`,
+		`{"s":"\udc00\b\f\n\r\t"}`:                `{"s":"\udc00\u0008\u000c\u000a\u000d\u0009"}`,
+		`{"s":{"$icontains":"A\ud800Σ"}}`:         `{"s":"한a\ud800ς"}`,
+		`{"\ud800":{"\udfff":{"$gt":0}}}`:         `{"\ud800":{"\udfff":1}}`,
+	} {
+		wantFromItsFloor(t, filter, value, true, true)
 	}
+}
+
+func TestATimeWithAZoneNeedsNoSeconds(t *testing.T) {
+	const due = `{"at":"2027-01-05T14:00+02:00"}`
+	wantFromItsFloor(t, `{"at":{"$lt":"2027-01-05T13:00:00Z"}}`, due, false, true)
+	wantFromItsFloor(t, `{"at":{"$gt":"2027-01-05T13:00Z"}}`, due, true, false)
+	wantFromItsFloor(t, `{"at":"2027-01-05T12:00:00Z"}`, due, false, true)
+	wantFromItsFloor(t, `{"at":{"$in":["2027-01-05 07:00-05"]}}`, due, false, true)
+	wantFromItsFloor(t, `{"at":"2027-01-05T12:00"}`, due, false, false)
 }
 
 func TestFilterErrorsNameTheCause(t *testing.T) {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -77,14 +78,21 @@ func (o outline) parts(yield func(outline) bool) {
 }
 
 // fields yields an object's fields, and nothing of any other value.
-func (o outline) fields(yield func(name string, value outline) bool) {
+func (o outline) fields(yield func(name string, value outline) bool) { o.fieldsIn(dialect{}, yield) }
+
+// fieldsOf is fields for names that are compared with a value's.
+func (d dialect) fieldsOf(o outline) iter.Seq2[string, outline] {
+	return func(yield func(string, outline) bool) { o.fieldsIn(d, yield) }
+}
+
+func (o outline) fieldsIn(d dialect, yield func(name string, value outline) bool) {
 	if !o.IsObject() {
 		return
 	}
 	name, named := "", false
 	for part := range o.parts {
 		if named = !named; named {
-			name = stringOf(part.Result)
+			name = d.textOf(part.Result)
 		} else if !yield(name, part) {
 			return
 		}

@@ -15,6 +15,8 @@ import (
 // Times are a record's own, which a filter names as $created_at and $updated_at.
 type Times struct{ Created, Updated memory.Time }
 
+const toMinutes = len("2006-01-02T15:04")
+
 const dateForms = `a time such as "2030-01-31T09:00:00+02:00", or a date such as "2030-01-31"; without a zone it is in UTC`
 
 // addOwnTime takes {"$created_at": {"$gte": time, ...}}, and the same for $updated_at.
@@ -93,7 +95,7 @@ func dateIn(operand outline) (at time.Time, ok bool) {
 
 // parseDate reads a string with a date, alone or with a time of day. The seconds and the zone may be missing.
 func parseDate(value gjson.Result) (time.Time, bool) {
-	const date, toMinutes = len(time.DateOnly), len("2006-01-02T15:04")
+	const date = len(time.DateOnly)
 	if value.Type != gjson.String {
 		return time.Time{}, false
 	}

@@ -54,19 +54,19 @@ func (f *Filter) setWideTest(c *condition, operator string, operand outline) *me
 	case operand.Type != gjson.String:
 		return invalid("filter on %q: %s takes a string; use $in to find a member of a list", c.path, operator)
 	default:
-		c.passes = f.orAMember(containing(stringOf(operand.Result), operator == "$icontains"))
+		c.passes = f.orAMember(f.containing(f.textOf(operand.Result), operator == "$icontains"))
 	}
 	f.needs = memory.WideFilters
 	return nil
 }
 
-func containing(part string, inAnyCase bool) test {
+func (d dialect) containing(part string, inAnyCase bool) test {
 	fold := func(text string) string { return text }
 	if inAnyCase {
-		fold = func(text string) string { return strings.ToLower(strings.ToUpper(text)) } // so that ς equals σ
+		fold = folded
 	}
 	part = fold(part)
 	return func(field gjson.Result) bool {
-		return field.Type == gjson.String && strings.Contains(fold(stringOf(field)), part)
+		return field.Type == gjson.String && strings.Contains(fold(d.textOf(field)), part)
 	}
 }

@@ -29,7 +29,9 @@ func Check(req *wire.Request) *memory.Error {
 
 // ParseFilters is the rest of Check, which may take long. Only on arrival do filters count towards the floor that
 // a request needs, since the log of store version 2 may have a literal that looks like an operator.
-func ParseFilters(req *wire.Request) (Filters, *memory.Error) { return query.ParseFilters(req.Ops) }
+func ParseFilters(fence memory.Version, req *wire.Request) (Filters, *memory.Error) {
+	return query.ParseFilters(fence, req.Ops)
+}
 
 // admit refuses a request that this shard must not serve as it stands, and
 // otherwise returns the place that it is about.

@@ -174,3 +174,24 @@ func TestAnEraseThatGivesUpItsSearchClaimsNoMiss(t *testing.T) {
 	b.ok("ana", eraseNamespace("notes/old")) // whose rows wait for the sweeper
 	b.erasesWith("ana", eraseNamespace("notes"), 0)
 }
+
+func TestAnEraseSaysWhatItHasFoundAfterARekey(t *testing.T) {
+	for fence, wants := range map[memory.Version][2]wire.EraseFacts{
+		memory.AimedFindings - 1: {wire.FoundNone, 0}, // as version 7 has stored them
+		memory.AimedFindings:     {wire.FoundSome, wire.FoundSome},
+	} {
+		b := newBenchAt(t, fence)
+		b.ok("ana", put("chat/facts/1", `1`, forever))
+		b.ok("ana", put("chat/turns/1", `1`, forever))
+		b.ok("bo", put("chat/turns/1", `1`, forever))
+		b.fill("bo", "chat/facts", 1100, forever)
+		out := renaming("chat", "facts")
+		out.From.Namespace = &[]string{"chat", "facts"}
+		b.run(out, wire.Check, wire.Move, wire.Commit)
+		b.erasesWith("ana", eraseNamespace("chat"), wire.FoundSome)
+		b.erasesWith("ana", eraseNamespace("chat/facts"), wants[0])
+		b.holds("ana")
+		b.erasesWith("ana", eraseNamespace("chat/facts"), wire.FoundNone)
+		b.erasesWith("bo", eraseNamespace("chat"), wants[1])
+	}
+}

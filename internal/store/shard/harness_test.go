@@ -106,7 +106,7 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	if err := shard.Check(req); err != nil {
 		return wire.Refusal(err), false
 	}
-	filters, invalid := shard.ParseFilters(req)
+	filters, invalid := shard.ParseFilters(r.state.StoreFence(), req)
 	if invalid != nil {
 		return wire.Refusal(invalid), false
 	}

@@ -45,7 +45,7 @@ func TestEqualityWithADateIsRefusedOnArrival(t *testing.T) {
 		`{"due": {"$in": [1, ` + date + `]}}`: true, `{"$not": {"due": {"$nin": [` + date + `]}}}`: true,
 		`{"due": {"$gte": ` + date + `, "$lte": ` + date + `}}`: false, `{"due.$date": "2027-01-05"}`: false,
 	} {
-		_, err := shard.ParseFilters(&wire.Request{Ops: []wire.Op{{Kind: wire.List, Filter: []byte(filter)}}})
+		_, err := shard.ParseFilters(memory.StoreVersion, &wire.Request{Ops: []wire.Op{{Kind: wire.List, Filter: []byte(filter)}}})
 		if refused != (err != nil) || refused && err.Code != memory.InvalidRequest {
 			t.Errorf("%s got %v", filter, err)
 		}

@@ -71,7 +71,8 @@ func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error
 // repeat answers a request whose id is remembered.
 func (st *step) repeat(req *wire.Request, m *memo) Outcome {
 	applied := m.response.Err == nil
-	if m.fingerprint != req.Fingerprint || applied && len(m.response.Results) != len(req.Ops) || closesOtherwise(req, &m.response) {
+	isSame := m.fingerprint == req.Fingerprint || st.StoreFence() >= memory.FingerprintedModels && wire.SameButForModels(m.fingerprint, req.Fingerprint)
+	if !isSame || applied && len(m.response.Results) != len(req.Ops) || closesOtherwise(req, &m.response) {
 		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
 		return Outcome{Response: wire.Refusal(conflict)}
 	}

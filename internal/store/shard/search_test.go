@@ -137,3 +137,45 @@ func TestAModelsNameNeedsItsFloor(t *testing.T) {
 	op.Embedding = memory.VectorOf([]float32{1}).Of("small")
 	b.refused(memory.NeedsFloor, b.request("ana", op))
 }
+
+func TestAFilterChangesItsMeaningOnlyAtTheFence(t *testing.T) {
+	b := newBenchAt(t, memory.ExactFilters-1)
+	b.ok("ana", put("notes/due", `{"text":"tea","at":"2027-01-05T14:00+02:00"}`, forever))
+	for want := range 2 {
+		for _, op := range []wire.Op{list("notes", 10), {Kind: wire.Search, Query: "tea", Limit: 10}} {
+			op.Filter = []byte(`{"at":"2027-01-05T12:00:00Z"}`)
+			if got := len(records(b.ok("ana", op))); got != want {
+				t.Errorf("at fence %d, a read of kind %d finds %d", b.state.StoreFence(), op.Kind, got)
+			}
+		}
+		b.fenceStore(memory.ExactFilters)
+	}
+}
+
+func TestARepeatMustNameTheSameModelIfBothAttemptsSayWhich(t *testing.T) {
+	ops := hasher.Text("ops")
+	bare, small, large := wire.Fingerprint(ops), wire.FingerprintWithModels(ops, hasher.Text("small")), wire.FingerprintWithModels(ops, hasher.Text("large"))
+	for _, each := range []struct {
+		fence         memory.Version
+		first, second uint64
+		want          memory.Code
+	}{
+		{memory.FingerprintedModels, small, small, ""},
+		{memory.FingerprintedModels, small, large, memory.Conflict},
+		{memory.FingerprintedModels, bare, small, ""},
+		{memory.FingerprintedModels, small, bare, ""},
+		{memory.FingerprintedModels, wire.Fingerprint(hasher.Text("others")), small, memory.Conflict},
+		{memory.FingerprintedModels - 1, bare, small, memory.Conflict},
+	} {
+		b := newBenchAt(t, each.fence)
+		req := b.request("ana", put("k", `1`, forever))
+		req.Fingerprint = each.first
+		b.send(req)
+		req.Fingerprint = each.second
+		if each.want != "" {
+			b.refused(each.want, req)
+		} else if resp := b.send(req); resp.Err != nil || resp.Results[0].Revision != 1 {
+			t.Errorf("%+v: the repeat gets %v, or has applied", each, resp.Err)
+		}
+	}
+}

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, Reply, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -161,9 +161,19 @@ def test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix() -> None
     promise(not c.get("acme:bought:bo", "secret"), "the erased tenant's key reads another's memory")
 
 
-@open_bug
 def test_a_time_without_seconds_compares_as_an_instant() -> None:
     c = Cluster()
     c.put("ana", "call", {"due": "2027-01-05T14:00+02:00"})
     page = c.call("/v1/memories/list", {"owner": "ana", "filter": {"due": {"$lt": "2027-01-05T13:00:00Z"}}})
     promise(page["memories"], "12:00 in UTC is not before 13:00")
+
+
+def test_another_model_under_a_used_idempotency_key_is_a_conflict() -> None:
+    c = Cluster()
+
+    def put(model: str) -> str:
+        body = {"owner": "ana", **record("note", embedding=[1, 0], embedding_model=model)}
+        return c.insist("/v1/memories/put", body, once="first").code
+
+    assert put("small") == put("small") == "ok"
+    promise(put("large") == "conflict", "a put with another model is said to be saved")

@@ -31,7 +31,6 @@ def test_a_rekey_opens_no_closed_name() -> None:
         promise(c.rekey_is("refused"), "late work for the erased user is saved among another's memories")
 
 
-@open_bug
 def test_an_erase_by_a_retired_name_says_what_it_has_found() -> None:
     c = Cluster()
     c.put("ana", "chat/facts/1")

@@ -142,7 +142,6 @@ def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
     assert saver_with(changed).get(thread) is None
 
 
-@open_bug
 def test_a_revoked_keys_owner_leaves_the_templates() -> None:
     c, owner = Cluster(), "user-4711"
     root = c.new_key("root", "admin,erase")

@@ -10,13 +10,13 @@ import (
 type Filters map[string]*search.Filter
 
 // ParseFilters refuses a filter that is wrong whatever the shard holds.
-func ParseFilters(ops []wire.Op) (filters Filters, _ *memory.Error) {
+func ParseFilters(fence memory.Version, ops []wire.Op) (filters Filters, _ *memory.Error) {
 	for i := range ops {
 		text := ops[i].Filter
 		if _, known := filters[string(text)]; text == nil || known {
 			continue
 		}
-		filter, err := search.ParseFilter(text)
+		filter, err := search.ParseFilterAt(fence, text)
 		if err == nil {
 			err = filter.CheckDates()
 		}
@@ -51,8 +51,8 @@ func (r *reading) filterOf(op *wire.Op) (*search.Filter, *memory.Error) {
 	if r.rehearsal {
 		return search.ParseLoggedFilter(op.Filter)
 	}
-	if filter, known := r.filters[string(op.Filter)]; known {
+	if filter, known := r.filters[string(op.Filter)]; known && filter.IsFor(r.view.StoreFence) {
 		return filter, nil
 	}
-	return search.ParseFilter(op.Filter)
+	return search.ParseFilterAt(r.view.StoreFence, op.Filter)
 }

@@ -1,0 +1,30 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var steadyEntryBugs = []bug{
+	{
+		name: "templates-outlive-their-owners-key", promise: check.Gone,
+		mistake: "An erased user's name stays among the templates, though their key has been revoked.",
+		edits:   []edit{{"control/templates.go", `list.Owner != "" && !hasKey[list.Owner]`, `false`}},
+		test:    test{"control", "TestAnOwnersTemplatesGoWithTheirLastKey"},
+	},
+	{
+		name: "found-stops-at-an-erase-of-another-meaning", promise: check.Linearizable,
+		mistake: "An erase by a retired name takes live records, and says that it has found none.",
+		edits:   []edit{{"store/barrier/found.go", `erasedUpTo = 0 //`, `//`}},
+		test:    test{"store/shard", "TestAnEraseSaysWhatItHasFoundAfterARekey"},
+	},
+	{
+		name: "filter-changes-before-its-fence", promise: check.Linearizable,
+		mistake: "Leaders of two store versions answer one filter differently.",
+		edits:   []edit{{"store/search/filter.go", `loose: fence < memory.ExactFilters`, `loose: false`}},
+		test:    test{"store/shard", "TestAFilterChangesItsMeaningOnlyAtTheFence"},
+	},
+	{
+		name: "repeat-across-the-raise-is-another-request", promise: check.Saved,
+		mistake: "A put with an embedding has applied, and its retry gets conflict since the floor has risen.",
+		edits:   []edit{{"wire/fingerprint.go", `a&1 != b&1 &&`, `false &&`}},
+		test:    test{"store/shard", "TestARepeatMustNameTheSameModelIfBothAttemptsSayWhich"},
+	},
+}
