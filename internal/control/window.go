@@ -10,6 +10,9 @@ import (
 
 var theUpgrade = wire.Actor{Name: "the upgrade"}
 
+// StoreFence returns the store version below which no binary applies this log any further.
+func (m *Machine) StoreFence() memory.Version { return m.floors.Store.Fence() }
+
 // StoreFloor returns the store fleet's floor.
 func (m *Machine) StoreFloor() memory.Version { return m.floors.Store.Version }
 

@@ -106,7 +106,7 @@ func (c *controlGroup) AtTarget(task *wire.Task, work func(backup.Bucket) error,
 	c.node.atTarget(task.Target.Location, task.Identity, work, done)
 }
 
-func (c *controlGroup) Voters() []wire.NodeID { return c.replica.Voters }
+func (c *controlGroup) Roster() *wire.Roster { return &c.replica.Roster }
 
 func (c *controlGroup) TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved) {
 	c.node.send(leader, wire.KeysSavedTopic, wire.ControlGroup, saved)

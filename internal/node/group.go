@@ -60,6 +60,8 @@ type machine interface {
 	snapshot() kv.Snapshot
 	// lead starts the work that falls to a ready leader. It runs on every beat.
 	lead(now time.Duration)
+	// storeFence returns the one that the group's own log has had.
+	storeFence() memory.Version
 }
 
 // applied is what an entry returned.
@@ -156,7 +158,7 @@ func (g *group) tick(now time.Duration) {
 	if g.replica.Ready() {
 		g.machine.lead(now)
 		if move := g.move(); move != nil {
-			g.replica.Pursue(move, g.node.clock.Present(now), now)
+			g.replica.Pursue(move, g.machine.storeFence(), g.node.clock.Present(now), now)
 		}
 	}
 	if s, ok := g.machine.(*shardGroup); ok {

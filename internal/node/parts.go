@@ -61,8 +61,8 @@ func (s *shardGroup) AtTarget(work func(backup.Bucket) error, done func(err erro
 	s.node.atTarget(s.state.Journal().Stream.Location, s.state.TargetIdentity(), work, done)
 }
 
-// Voters implements evidence.Shard.
-func (s *shardGroup) Voters() []wire.NodeID { return s.replica.Voters }
+// Roster implements evidence.Shard.
+func (s *shardGroup) Roster() *wire.Roster { return &s.replica.Roster }
 
 // Outsiders implements evidence.Shard.
 func (s *shardGroup) Outsiders() (ids []wire.NodeID) {

@@ -59,7 +59,7 @@ func (n *Node) tellSpare(to wire.NodeID) {
 // spaceGroup is a space.Group.
 type spaceGroup struct{ g *group }
 
-func (s spaceGroup) Voters() []wire.NodeID                   { return s.g.replica.Voters }
+func (s spaceGroup) Roster() *wire.Roster                    { return &s.g.replica.Roster }
 func (s spaceGroup) VotersOfUnborn() [][]wire.NodeID         { return s.g.votersOfUnborn() }
 func (s spaceGroup) Overdue(now time.Duration) time.Duration { return s.g.replica.Overdue(now) }
 

@@ -77,6 +77,10 @@ func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
 	return mail.StoreVersion >= max(n.storeFence(), n.oldestFloor()) || letter.Topic == wire.CheckInTopic
 }
 
+func (s *shardGroup) storeFence() memory.Version { return s.state.StoreFence() }
+
+func (c *controlGroup) storeFence() memory.Version { return c.controller.State().StoreFence() }
+
 // fenced reports, off the loop, whether the shard has switched a store version on.
 func (s *shardGroup) fenced(version memory.Version) bool {
 	return s.reads.State().StoreFence() >= version

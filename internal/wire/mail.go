@@ -241,15 +241,16 @@ func (a *Answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Term)
 	a.Last.Code(c)
 	a.Match.Code(c)
-	a.Roster.Code(c)
+	a.Roster.CodeHead(c)
 	codec.Bool(c, &a.Steady)
-	testifies := a.Testimony != Testimony{}
+	testifies := a.Testimony != Testimony{} || a.Roster.HasTail()
 	if codec.Tail(c, a.Fenced || testifies) {
 		codec.Bool(c, &a.Fenced)
 	}
 	if codec.Tail(c, testifies) {
 		a.Testimony.Code(c)
 	}
+	a.Roster.CodeTail(c)
 }
 
 // A Confirmation is a leader's word to a newcomer that most voters have been in its term since it was asked in that round.

@@ -8,14 +8,21 @@ import (
 
 // A Roster is the membership of one group. It is never changed in place.
 //
-// A move changes it in steps of one node, each a log entry: a newcomer joins as
-// the learner and then votes; one that leaves becomes the learner and then goes.
+// A move changes it in steps, each a log entry: newcomers join as learners and then vote; those
+// that leave become learners and then go. Voters change in a swap (swap.go), or else one at a time.
 type Roster struct {
 	Version RosterVersion `json:"version"`
 	Voters  []NodeID      `json:"voters"`
 	Learner NodeID        `json:"learner,omitempty"`
-	// JoinedAt is the version that added the learner, or zero if that is leaving.
+	// JoinedAt is the version that added the learners, or zero if those are leaving.
 	JoinedAt RosterVersion `json:"joined_at,omitempty"`
+
+	// The rest is empty below memory.JointSwaps.
+
+	MoreLearners []NodeID `json:"more_learners,omitempty"`
+	// In a swap, these are the voters that it adds and those that it drops. It has no learners.
+	Incoming []NodeID `json:"incoming,omitempty"`
+	Outgoing []NodeID `json:"outgoing,omitempty"`
 }
 
 // A RosterVersion orders a group's committed rosters: by move, then by step.
@@ -32,27 +39,65 @@ func (v RosterVersion) Toward(move MoveID) RosterVersion { return max(v, After(m
 // Votes reports whether the node is a voter.
 func (r *Roster) Votes(id NodeID) bool { return slices.Contains(r.Voters, id) }
 
-// Has reports whether the node is a voter or the learner.
-func (r *Roster) Has(id NodeID) bool { return id == r.Learner || r.Votes(id) }
-
-// Joining reports whether the node is the learner, and on its way in.
-func (r *Roster) Joining(id NodeID) bool { return id == r.Learner && r.JoinedAt != 0 }
-
-// Members returns the voters and the learner, in a new slice.
-func (r *Roster) Members() []NodeID {
-	members := slices.Clone(r.Voters)
-	if r.Learner != 0 {
-		members = append(members, r.Learner)
-	}
-	return members
+func (r *Roster) learns(id NodeID) bool {
+	return id == r.Learner || slices.Contains(r.MoreLearners, id)
 }
 
-// Code is the binary form.
+// Has reports whether the node is a voter or a learner.
+func (r *Roster) Has(id NodeID) bool { return r.learns(id) || r.Votes(id) }
+
+// Joining reports whether the node is a learner, and on its way in.
+func (r *Roster) Joining(id NodeID) bool { return r.JoinedAt != 0 && r.learns(id) }
+
+// Learners returns them in a new slice.
+func (r *Roster) Learners() []NodeID {
+	if r.Learner == 0 {
+		return nil
+	}
+	return append([]NodeID{r.Learner}, r.MoreLearners...)
+}
+
+// SetLearners is for a roster that is being made.
+func (r *Roster) SetLearners(ids []NodeID) {
+	if len(ids) > 0 {
+		r.Learner, r.MoreLearners = ids[0], append([]NodeID(nil), ids[1:]...)
+	}
+}
+
+// Members returns the voters and the learners, in a new slice.
+func (r *Roster) Members() []NodeID { return slices.Concat(r.Voters, r.Learners()) }
+
+// AtRest reports whether the roster has neither a learner nor a swap.
+func (r *Roster) AtRest() bool { return r.Learner == 0 && !r.Swapping() }
+
+// Code is the binary form. A form that has a roster in its middle ends with CodeTail.
 func (r *Roster) Code(c *codec.Coder) {
+	r.CodeHead(c)
+	r.CodeTail(c)
+}
+
+// CodeHead codes what all store versions have.
+func (r *Roster) CodeHead(c *codec.Coder) {
 	codec.Uint(c, &r.Version)
-	codec.Each(c, &r.Voters, func(id *NodeID, c *codec.Coder) { codec.Uint(c, id) })
+	codeNodes(c, &r.Voters)
 	codec.Uint(c, &r.Learner)
 	codec.Uint(c, &r.JoinedAt)
+}
+
+// HasTail reports whether the roster needs memory.JointSwaps.
+func (r *Roster) HasTail() bool { return len(r.MoreLearners) > 0 || r.Swapping() }
+
+// CodeTail codes the rest, if there is any.
+func (r *Roster) CodeTail(c *codec.Coder) {
+	if codec.Tail(c, r.HasTail()) {
+		codeNodes(c, &r.MoreLearners)
+		codeNodes(c, &r.Incoming)
+		codeNodes(c, &r.Outgoing)
+	}
+}
+
+func codeNodes(c *codec.Coder, ids *[]NodeID) {
+	codec.Each(c, ids, func(id *NodeID, c *codec.Coder) { codec.Uint(c, id) })
 }
 
 // A RosterChange is one step of a move. From was committed before it was logged.

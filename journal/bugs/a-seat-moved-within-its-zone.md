@@ -9,7 +9,7 @@
 **Fix.** Among equally good newcomers the planner takes one from the zone with the fewest voters, counting the leaver. An order replaces one voter,
 since a move of two passes through seven voters and drops them in any order. A silent voter no longer yields its seat to its own zone after 3 s.
 
-**Left open.** The group passes through four voters when it grows or shrinks, or swaps one of three. It has three of six in one zone if only that zone has a spare node.
-Those need joint consensus, as [a shard's move](a-zone-has-half-of-a-moving-shard.md) does.
+**Below store floor 8** the group still passes through four voters when it grows or shrinks, or swaps one of three. It has three of six in one zone if only that zone has a spare node.
+From that floor on, [joint consensus](a-zone-has-half-of-a-moving-shard.md) ends both.
 
 **Tests.** `TestNoZoneHoldsHalfOfTheControlGroupWhileSeatsMove` and `TestASilentVoterYieldsNoSeatToItsOwnZone`.

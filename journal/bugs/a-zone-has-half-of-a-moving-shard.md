@@ -2,10 +2,13 @@
 
 **Found by** a tester of replication and membership.
 
-**How it shows.** A zone is lost during a drain, and the shard stops until a repair, which loses confirmed puts. By reading, `declare-lost` also accepts that zone's voter and learner, though a survivor's log may hold the learner's promotion.
+**How it showed.** A zone was lost during a drain, and the shard stopped until a repair, which lost confirmed puts. By reading, `declare-lost` also accepted that zone's voter and learner, though a survivor's log might hold the learner's promotion.
 
-**Cause.** The newcomer votes before the leaver goes, and with three zones no order of single steps avoids that.
+**Cause.** The newcomer voted before the leaver went, and with three zones no order of single steps avoids that.
 
-**Open.** It takes joint consensus, and so a new store version. A trial of 83 lines passed 24 losses of the zone. `Roster.HasQuorum` is where that rule will go.
+**Fix.** From store floor 8 voters change by joint consensus, in [one swap for the whole move](../membership.md#swaps). That covers the control group's growing and shrinking too.
 
-**Test.** `TestAGroupOutlivesTheZoneInWhichAVoterIsReplaced` is expected to fail.
+**Open below that floor,** where a leader of version 7 could end a swap in the wrong voters.
+
+**Tests.** `TestAGroupOutlivesTheZoneInWhichAVoterIsReplaced`, `TestEachStepOfAMoveOutlivesEachZone`, `TestAGroupOutlivesALostZoneWhoseLearnersPromotionIsInASurvivorsLog`, and the simulator's seeds from 30,000,000,000.
+`TestAMoveBelowStoreFloor8OutlivesAZone` is expected to fail.

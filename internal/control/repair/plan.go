@@ -143,15 +143,12 @@ func (p *Plan) checkLost() error {
 	return nil
 }
 
-// sparingVoters is the size of a group in which a rebooted voter can rejoin without one member's answer.
-const sparingVoters = 5
-
 // checkControl refuses a control group that cannot give the order. The target has no evidence for its state.
 func (p *Plan) checkControl() error {
 	roster := p.roster(p.cluster.ControlGroup())
 	voters := roster.Voters
 	lost := slices.DeleteFunc(roster.Members(), func(id wire.NodeID) bool { return !p.isLost(id) })
-	spared := len(lost) == 1 && len(voters) >= sparingVoters
+	spared := len(lost) == 1 && roster.CanSpare()
 	unable := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool {
 		r := replica(p.accounts[id], wire.ControlGroup)
 		waitsInVain := r != nil && !spared && slices.ContainsFunc(r.WaitsFor, p.isLost)

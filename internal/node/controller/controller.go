@@ -22,7 +22,7 @@ type Group interface {
 	// Ready reports whether it leads, and has applied all that earlier leaders committed.
 	Ready() bool
 	Leader(now time.Duration) wire.NodeID
-	Voters() []wire.NodeID
+	Roster() *wire.Roster
 	// LeadsSince returns when a leader took over.
 	LeadsSince() time.Duration
 	// NoteTerm ends the commands of a term that is over.

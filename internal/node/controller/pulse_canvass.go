@@ -35,7 +35,7 @@ func (c *Controller) askAboutPulse(canvass *pulseCanvass, now time.Duration) {
 	if c.countCanvass(canvass, now); canvass.done == nil {
 		return
 	}
-	for _, id := range c.group.Voters() {
+	for _, id := range c.group.Roster().Voters {
 		if !c.agrees(canvass, id) {
 			c.group.AskAboutPulse(id, canvass.pulse)
 		}
@@ -48,11 +48,11 @@ func (c *Controller) agrees(canvass *pulseCanvass, id wire.NodeID) bool {
 }
 
 func (c *Controller) countCanvass(canvass *pulseCanvass, now time.Duration) {
-	switch voters := c.group.Voters(); {
+	switch roster := c.group.Roster(); {
 	case canvass.done == nil:
-	case wire.HasMajority(voters, func(id wire.NodeID) bool { return c.agrees(canvass, id) }):
+	case roster.HasQuorum(func(id wire.NodeID) bool { return c.agrees(canvass, id) }):
 		canvass.end(true, now)
-	case wire.HasMajority(voters, func(id wire.NodeID) bool { return slices.Contains(canvass.missedBy, id) }):
+	case roster.HasQuorum(wire.Among(canvass.missedBy)):
 		c.group.Outvoted()
 		canvass.end(false, now)
 	}

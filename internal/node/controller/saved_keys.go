@@ -64,7 +64,7 @@ func (c *Controller) TakeKeysSaved(from wire.NodeID, said *wire.KeysSaved) {
 // mostHaveSaved reports whether enough followers have saved a revision to make a majority with the leader.
 func (c *Controller) mostHaveSaved(revision uint64) bool {
 	wanted, _ := c.state.KeysWanted()
-	return wire.HasMajority(c.group.Voters(), func(id wire.NodeID) bool {
+	return c.group.Roster().HasQuorum(func(id wire.NodeID) bool {
 		said := c.savedKeys.others[id]
 		return id == c.Self || said.Stream == wanted.Stream && said.Adoptions == wanted.Adoptions && said.Revision >= revision
 	})

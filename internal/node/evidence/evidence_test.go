@@ -49,7 +49,7 @@ func (*leader) WritesLate(time.Duration) string            { return "" }
 func (*leader) TookOver() time.Duration                    { return 0 }
 func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper   { return nil }
 
-func (*leader) Voters() []wire.NodeID                        { return []wire.NodeID{1} }
+func (*leader) Roster() *wire.Roster                         { return &wire.Roster{Voters: []wire.NodeID{1}} }
 func (*leader) Outsiders() []wire.NodeID                     { return nil }
 func (*leader) CannotLook(wire.NodeID) bool                  { return false }
 func (*leader) Tell(wire.NodeID, wire.Topic, *wire.Sighting) {}
@@ -160,7 +160,7 @@ type slowShard struct {
 	looking bool
 }
 
-func (*slowShard) Voters() []wire.NodeID { return []wire.NodeID{1, 2, 3} }
+func (*slowShard) Roster() *wire.Roster { return &wire.Roster{Voters: []wire.NodeID{1, 2, 3}} }
 
 func (s *slowShard) AtTarget(work func(backup.Bucket) error, done func(error, time.Duration)) {
 	s.loop.At(s.loop.Now()+5*time.Second, func(now time.Duration) { done(work(s.bucket), now) })

@@ -49,7 +49,7 @@ type Shard interface {
 	AtAnyTarget(work func(backup.Bucket) error, done func(err error, now time.Duration))
 	// Stop ends the node if err is not nil.
 	Stop(err error)
-	Voters() []wire.NodeID
+	Roster() *wire.Roster
 	// Outsiders are the cluster's other nodes.
 	Outsiders() []wire.NodeID
 	// CannotLook reports whether a node is known to run a binary that answers no Sighting.
@@ -324,7 +324,7 @@ func (s *Shipper) tellIfUnlogged(j backup.Journal) {
 	if j.Shipped <= s.shard.State().Journal().Shipped {
 		return
 	}
-	for _, id := range s.shard.Voters() {
+	for _, id := range s.shard.Roster().Voters {
 		if id != s.node {
 			s.shard.Tell(id, wire.ShippedTopic, &wire.Sighting{Stream: j.Stream.ID, Note: j.Shipped, Adoptions: s.watch().Adoptions})
 		}

@@ -65,7 +65,7 @@ func (s *Shipper) ask(now time.Duration) {
 	if c.Hurried {
 		question.First = c.Shipped + 1
 	}
-	for _, id := range s.shard.Voters() {
+	for _, id := range s.shard.Roster().Voters {
 		if id != s.node && !slices.Contains(c.seenBy, id) {
 			s.shard.Tell(id, wire.SightAskTopic, question)
 		}
@@ -73,19 +73,19 @@ func (s *Shipper) ask(now time.Duration) {
 }
 
 func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
-	c, voters := s.canvass, s.shard.Voters()
+	c, roster := s.canvass, s.shard.Roster()
 	if !c.finished {
 		return false
 	}
 	agrees := func(id wire.NodeID) bool {
 		return id == s.node || slices.Contains(c.seenBy, id) || s.shard.CannotLook(id)
 	}
-	if wire.HasMajority(voters, agrees) {
+	if roster.HasQuorum(agrees) {
 		c.doubt = nil
 	} else if (now < c.endsAt || errors.Is(c.doubt, errUnanswered)) && c.Stream == s.journal().Stream {
 		return false
 	}
-	if c.doubt != nil && len(c.missedBy) >= wire.Majority(len(voters)) {
+	if c.doubt != nil && roster.HasQuorum(wire.Among(c.missedBy)) {
 		s.shard.Outvoted()
 	}
 	s.canvass = nil
@@ -218,7 +218,7 @@ func (s *Shipper) Tick(now time.Duration) {
 		}
 		said := wordOfLoss(w)
 		s.Told(s.node, said, now)
-		for _, id := range s.shard.Voters() {
+		for _, id := range s.shard.Roster().Voters {
 			if id != s.node {
 				s.shard.Tell(id, wire.SightingTopic, said)
 			}

@@ -59,7 +59,7 @@ func (g *Guard) cannotLead(bytes int, part uint64) bool {
 
 // AnyLacksSpace is for work that can wait, and so should fill no replica's disk.
 func (r *Replica) AnyLacksSpace() bool {
-	return slices.ContainsFunc(r.group.Voters(), r.guard.lacks)
+	return slices.ContainsFunc(r.group.Roster().Voters, r.guard.lacks)
 }
 
 // OutOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
@@ -69,7 +69,7 @@ func (r *Replica) OutOfSpace(now time.Duration) bool {
 		return true
 	}
 	worthWaitingFor := func(id wire.NodeID) bool { return g.hears(id, now) && g.lacks(id) && !r.filling.doesWithout(id) }
-	return now < r.filling.waitsForLastUntil && slices.ContainsFunc(r.group.Voters(), worthWaitingFor)
+	return now < r.filling.waitsForLastUntil && slices.ContainsFunc(r.group.Roster().Voters, worthWaitingFor)
 }
 
 // LacksRoomFor reports whether so many bytes are more than the group's nodes allow between two reports.
@@ -86,17 +86,16 @@ func (r *Replica) votersLackRoomFor(bytes int, part uint64, now time.Duration) b
 
 // outOf reports whether the voters that lack something leave no majority, or include a node that some group needs.
 func (r *Replica) outOf(lacks func(wire.NodeID) bool, now time.Duration) bool {
-	g, voters := r.guard, r.group.Voters()
+	g, voters := r.guard, r.group.Roster().Voters
 	if !slices.ContainsFunc(voters, lacks) {
 		return false
 	}
-	_, roomy := g.countHeard(voters, lacks, now)
-	return !isMajority(roomy, voters) || slices.ContainsFunc(voters, func(id wire.NodeID) bool { return lacks(id) && g.tight[id].Needed })
+	return !g.quorumWithout(r.group.Roster(), lacks, now) || slices.ContainsFunc(voters, func(id wire.NodeID) bool { return lacks(id) && g.tight[id].Needed })
 }
 
 // needsNodeAtItsEnd reports whether a voter must apply what is logged, though it is using up what it keeps back.
 func (r *Replica) needsNodeAtItsEnd() bool {
-	return slices.ContainsFunc(r.group.Voters(), func(id wire.NodeID) bool { return r.guard.tight[id].Needed })
+	return slices.ContainsFunc(r.group.Roster().Voters, func(id wire.NodeID) bool { return r.guard.tight[id].Needed })
 }
 
 // filling is how a group's replicas have filled their disks.
@@ -115,7 +114,7 @@ func (f *filling) doesWithout(id wire.NodeID) bool {
 // noteFilledTogether has puts wait for the last of the replicas that have filled together. That one is about
 // to purge as the others have, and its reserve does not leave it room for both the purge and their refill.
 func (r *Replica) noteFilledTogether(now time.Duration) {
-	g, f, voters := r.guard, &r.filling, r.group.Voters()
+	g, f, voters := r.guard, &r.filling, r.group.Roster().Voters
 	if !g.hasFilled(f.alone) {
 		f.alone = 0
 	}
@@ -125,7 +124,7 @@ func (r *Replica) noteFilledTogether(now time.Duration) {
 	}
 	heard, roomy := g.countHeard(voters, g.hasFilled, now)
 	switch {
-	case heard-roomy > 1 && !isMajority(roomy, voters):
+	case heard-roomy > 1 && !g.quorumWithout(r.group.Roster(), g.hasFilled, now):
 		f.waitsForLastUntil = now + filledTogetherFor
 	case now < f.waitsForLastUntil:
 	case f.alone == 0:

@@ -23,7 +23,7 @@ var errSitsOut = memory.Errorf(memory.Unavailable, "the disk of the shard's lead
 
 // A Group is one of the node's Raft groups.
 type Group interface {
-	Voters() []wire.NodeID
+	Roster() *wire.Roster
 	// VotersOfUnborn returns those of the shards that this replica has yet to split off.
 	VotersOfUnborn() [][]wire.NodeID
 	// Overdue is how long committed entries have waited to be applied here.
@@ -83,8 +83,8 @@ func (r *Replica) Check(w Write, now time.Duration) *memory.Error {
 // A replica that has rows learns only by the snapshot which of them to free, so it need spare nothing.
 // Nor need an empty voter without which its shard has no majority.
 func (r *Replica) RoomForSnapshot(hasRows bool, now time.Duration) uint64 {
-	g, voters := r.guard, r.group.Voters()
-	_, needed := g.standingAmong(voters, now)
+	g, voters := r.guard, r.group.Roster().Voters
+	_, needed := g.standingAmong(r.group.Roster(), now)
 	switch {
 	case hasRows && (r.sitsOut || r.spared && g.rationed()):
 		return g.free / freePerBudget

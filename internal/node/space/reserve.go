@@ -72,8 +72,12 @@ func (g *Guard) reviewReserve(now time.Duration) {
 		}
 		r.sitsOut, r.spared = false, nearsReserve
 		if nearsReserve {
-			for _, voters := range append(r.group.VotersOfUnborn(), r.group.Voters()) {
-				spared, needed := g.standingAmong(voters, now)
+			rosters := []*wire.Roster{r.group.Roster()}
+			for _, voters := range r.group.VotersOfUnborn() {
+				rosters = append(rosters, &wire.Roster{Voters: voters})
+			}
+			for _, roster := range rosters {
+				spared, needed := g.standingAmong(roster, now)
 				r.spared, g.needed = r.spared && spared, g.needed || needed
 			}
 			r.sitsOut = g.atReserve() && r.spared || nearlyOut && r.group.Overdue(now) >= replica.NearTime
@@ -92,14 +96,13 @@ func (g *Guard) reviewReserve(now time.Duration) {
 
 // standingAmong reports whether a shard's voters can do without this node or, if not, whether they can do with it.
 // Of replicas that are all full, the fullest sits out. A peer that is behind stands in for nobody: it may have no room to catch up.
-func (g *Guard) standingAmong(voters []wire.NodeID, now time.Duration) (spared, needed bool) {
-	heard, roomier := g.countHeard(voters, func(id wire.NodeID) bool {
+func (g *Guard) standingAmong(roster *wire.Roster, now time.Duration) (spared, needed bool) {
+	spared = g.quorumWithout(roster, func(id wire.NodeID) bool {
 		said, tight := g.tight[id]
 		noRoomier := tight && said.Bytes == 0 && said.RewriteBudget <= g.rewriteBudget()
 		return id == g.cfg.ID || noRoomier || g.node.IsBehind(id)
 	}, now)
-	spared = isMajority(roomier, voters)
-	return spared, !spared && isMajority(heard, voters)
+	return spared, !spared && roster.HasQuorum(func(id wire.NodeID) bool { return g.hears(id, now) })
 }
 
 // SitsOut reports whether the replica appends and applies nothing, for lack of space.

@@ -155,7 +155,7 @@ func (r *Replica) admitRewrite(kind rewriteKind, bytes int, now time.Duration) b
 
 // WeighsAncestors reports whether room is so short that a rewrite's size must include its rows' ancestors.
 func (r *Replica) WeighsAncestors() bool {
-	return slices.ContainsFunc(r.group.Voters(), func(id wire.NodeID) bool {
+	return slices.ContainsFunc(r.group.Roster().Voters, func(id wire.NodeID) bool {
 		said, tight := r.guard.tight[id]
 		return tight && said.Bytes < weighsAncestorsBelow
 	})
@@ -163,5 +163,5 @@ func (r *Replica) WeighsAncestors() bool {
 
 // AnyOverBudget is for rewrites that can wait, and so should fill no replica's disk.
 func (r *Replica) AnyOverBudget() bool {
-	return slices.ContainsFunc(r.group.Voters(), func(id wire.NodeID) bool { return r.guard.tight[id].BudgetsSpent > 0 })
+	return slices.ContainsFunc(r.group.Roster().Voters, func(id wire.NodeID) bool { return r.guard.tight[id].BudgetsSpent > 0 })
 }

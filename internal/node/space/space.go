@@ -178,4 +178,7 @@ func (g *Guard) hears(id wire.NodeID, now time.Duration) bool {
 	return id == g.cfg.ID || now-g.node.HeardAt(id) <= g.cfg.SilentAfter
 }
 
-func isMajority(count int, voters []wire.NodeID) bool { return count >= wire.Majority(len(voters)) }
+// quorumWithout reports whether the voters that have been heard lately make one, without those that lack something.
+func (g *Guard) quorumWithout(roster *wire.Roster, lacks func(wire.NodeID) bool, now time.Duration) bool {
+	return roster.HasQuorum(func(id wire.NodeID) bool { return g.hears(id, now) && !lacks(id) })
+}

@@ -48,7 +48,7 @@ func (r *rig) BytesInHand() int64                  { return 0 }
 func (r *rig) MovesRows() bool                     { return false }
 func (r *rig) NoteOverBudget(time.Duration)        {}
 func (r *rig) Stop(error)                          {}
-func (r *rig) Voters() []wire.NodeID               { return []wire.NodeID{1, 2, 3} }
+func (r *rig) Roster() *wire.Roster                { return &wire.Roster{Voters: []wire.NodeID{1, 2, 3}} }
 func (r *rig) VotersOfUnborn() [][]wire.NodeID     { return nil }
 func (r *rig) Overdue(time.Duration) time.Duration { return 0 }
 func (r *rig) now() time.Duration                  { return r.loop.Now() }

@@ -71,11 +71,12 @@ func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Vote)
 	codec.Bool(c, &l.Header.Vouched)
 	codec.Uint(c, &l.Header.Doubted)
-	l.Header.Roster.Code(c)
+	l.Header.Roster.CodeHead(c)
 	l.base.Code(c)
-	if codec.Tail(c, l.Header.Settled != wire.Settlement{}) {
+	if codec.Tail(c, l.Header.Settled != wire.Settlement{} || l.Header.Roster.HasTail()) {
 		l.Header.Settled.Code(c)
 	}
+	l.Header.Roster.CodeTail(c)
 }
 
 func (l *Log) codeApplied(c *codec.Coder) { codec.Uint(c, &l.applied) }
@@ -291,14 +292,19 @@ func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 
 // ConfState returns the roster in Raft's form.
 func (l *Log) ConfState() *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	for _, id := range l.Header.Roster.Voters {
-		state.Voters = append(state.Voters, uint64(id))
-	}
-	if id := l.Header.Roster.Learner; id != 0 {
-		state.Learners = []uint64{uint64(id)}
+	roster := &l.Header.Roster
+	state := &raftpb.ConfState{Voters: raftIDs(roster.VotersAfter()), Learners: raftIDs(roster.Learners())}
+	if roster.Swapping() {
+		state.VotersOutgoing, state.LearnersNext = raftIDs(roster.VotersBefore()), raftIDs(roster.Outgoing)
 	}
 	return state
+}
+
+func raftIDs(nodes []wire.NodeID) (ids []uint64) {
+	for _, id := range nodes {
+		ids = append(ids, uint64(id))
+	}
+	return ids
 }
 
 // FirstIndex is for Raft.

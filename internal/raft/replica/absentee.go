@@ -15,15 +15,13 @@ import (
 // That covers only the majorities that were complete by then. The absentee may hold a vote or an
 // acknowledgement of the forgotten store, and get its third later, from a member that has answered already.
 // But that member's mail first names the new generation (package peers), and the absentee then calls Discount.
-const (
-	sparingVoters = 5
-	// absentAfter is how long a round waits for its last answer. Closing without it may cost an election.
-	absentAfter = 3 * BeatEvery
-)
+
+// absentAfter is how long a round waits for its last answer. Closing without it may cost an election.
+const absentAfter = 3 * BeatEvery
 
 // maySpare reports whether the round could close without the one member that has not answered.
 func (r *Replica) maySpare() bool {
-	if len(r.Voters) < sparingVoters {
+	if !r.CanSpare() {
 		return false
 	}
 	peers, answered := r.Peers(), 0
@@ -55,7 +53,7 @@ func (j *rejoin) leaderAnswered(term uint64) bool {
 func (r *Replica) Discount(peer wire.NodeID, now time.Duration) {
 	r.Wake()
 	// The peer may go by a roster with one voter more.
-	if r.raft == nil || len(r.Voters) < sparingVoters-1 || !r.Has(peer) {
+	if r.raft == nil || len(r.Voters) < wire.SparingVoters-1 || !r.Has(peer) {
 		return
 	}
 	status := r.raft.BasicStatus()

@@ -80,13 +80,13 @@ func TestTwoOfFourAnswersEndNoRejoin(t *testing.T) {
 		}
 		g.isolate(1)
 		g.isolate(3)
-		g.lost = lost
+		g.lost = []wire.NodeID{lost}
 		g.start(2, memkv.New(), false)
 		g.run(10 * time.Second)
 		g.wantServing()
 
 		g.heal()
-		g.lost = 0
+		g.lost = nil
 		g.wantConverged()
 	}
 }

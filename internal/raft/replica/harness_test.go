@@ -23,17 +23,18 @@ type group struct {
 	t         *testing.T
 	now       time.Duration
 	random    *rand.Rand
-	members   [6]*member // by id
+	members   [8]*member // by id
 	move      *wire.Relocation
 	queue     []func()
 	cut       map[[2]wire.NodeID]bool
 	intercept func(m *raftpb.Message) (taken bool)
-	lost      wire.NodeID
+	lost      []wire.NodeID
 	deaf      wire.NodeID // to its peers' rosters, and to the commits in their heartbeats
 	committed map[uint64]string
 	thrifty   bool
 	pledge    wire.Pledge     // that claims ask for
 	fenced    bool            // at this binary's store version
+	fence     memory.Version  // in its log
 	budget    *replica.Budget // of those that start from now on
 }
 
@@ -61,7 +62,7 @@ var voters = []wire.NodeID{1, 2, 3}
 func newGroup(t *testing.T) *group { return startGroup(t, false) }
 
 func startGroup(t *testing.T, thrifty bool) *group {
-	g := &group{t: t, thrifty: thrifty, random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
+	g := &group{t: t, thrifty: thrifty, fence: memory.StoreVersion, random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
 	for _, id := range voters {
 		g.start(id, memkv.New(), false)
 	}
@@ -112,7 +113,7 @@ func (g *group) run(d time.Duration) {
 				g.queue = append(g.queue, m.underWay[g.now]...)
 				g.must(m.Tick(g.now))
 				if m.beat(); g.move != nil {
-					m.Pursue(g.move, 0, g.now)
+					m.Pursue(g.move, g.fence, 0, g.now)
 				}
 			}
 		}
@@ -282,7 +283,7 @@ func (m *member) RosterChanged() {}
 
 func (m *member) Tired() bool { return false }
 
-func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
+func (m *member) Lost(id wire.NodeID) bool { return slices.Contains(m.group.lost, id) }
 
 func (m *member) Fenced(memory.Version) bool { return m.group.fenced }
 

@@ -46,7 +46,7 @@ func (r *Replica) sick() bool { return r.Health == Overworked || r.diskIsSlow() 
 
 // willing reports whether a follower would keep the group. One that is moving out would hand it back.
 func (r *Replica) willing(f *follower, now time.Duration) bool {
-	return now >= f.strainedUntil && (r.Destined == nil || slices.Contains(r.Destined, f.id))
+	return now >= f.strainedUntil && (r.Destined == nil || slices.Contains(r.Destined, f.id)) && !slices.Contains(r.Outgoing, f.id)
 }
 
 // offer is a transfer that can wait. It may need this replica's vote, and so waits while a sync is overdue.

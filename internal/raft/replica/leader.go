@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,6 +31,8 @@ type leadership struct {
 	term      uint64
 	since     time.Duration
 	follows   uint64 // the term of the log's last entry then
+	self      wire.NodeID
+	roster    wire.Roster // that the followers are of
 	followers []follower
 	proposed  *proposals // that Raft does not have yet
 	deferred  uint64     // of those
@@ -89,7 +90,7 @@ func (r *Replica) noteRole(now time.Duration) {
 		r.awaitElection(now)
 	}
 	if leads && r.leader == nil {
-		r.leader = &leadership{term: status.GetTerm(), since: now, follows: r.log.Last().Term, inTouch: true, resumesAt: longAgo}
+		r.leader = &leadership{term: status.GetTerm(), self: r.Self, since: now, follows: r.log.Last().Term, inTouch: true, resumesAt: longAgo}
 		for i := range r.leader.appliedLately {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
@@ -111,12 +112,14 @@ func (r *Replica) enlist(now time.Duration) {
 		f.votes = r.Votes(id)
 		followers = append(followers, f)
 	}
-	r.leader.followers = followers
+	r.leader.roster, r.leader.followers = r.Roster, followers
 }
 
 func (l *leadership) follower(id wire.NodeID) *follower {
-	if i := slices.IndexFunc(l.followers, func(f follower) bool { return f.id == id }); i >= 0 {
-		return &l.followers[i]
+	for i := range l.followers {
+		if l.followers[i].id == id {
+			return &l.followers[i]
+		}
 	}
 	return nil
 }
@@ -188,17 +191,15 @@ func (l *leadership) confirmedAt() time.Duration {
 	return l.majority(func(f *follower) time.Duration { return f.confirmedAt })
 }
 
-// majority returns the latest time that a majority has reached. The leader
+// majority returns the latest time that a quorum has reached. The leader
 // counts as having reached any.
 func (l *leadership) majority(timeOf func(*follower) time.Duration) time.Duration {
-	times := append(make([]time.Duration, 0, 6), never)
-	for i := range l.followers {
-		if l.followers[i].votes {
-			times = append(times, timeOf(&l.followers[i]))
+	return l.roster.QuorumTime(func(id wire.NodeID) time.Duration {
+		if id == l.self {
+			return never
 		}
-	}
-	slices.Sort(times)
-	return times[len(times)-wire.Majority(len(times))]
+		return timeOf(l.follower(id))
+	})
 }
 
 // Claim returns what the next heartbeat says for this group.

@@ -12,27 +12,29 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Settled reports whether the replica leads a group that has no learner, and no
-// change of roster in its log that it has yet to apply.
-func (r *Replica) Settled() bool { return r.mayChange() && r.Learner == 0 }
+// Settled reports whether the replica leads a group whose roster is at rest, with no
+// change of it in its log that it has yet to apply.
+func (r *Replica) Settled() bool { return r.mayChange() && r.AtRest() }
 
 func (r *Replica) mayChange() bool { return r.Ready() && !r.leader.changing }
 
-// Pursue has a leader take the next step of a move, if the group is ready for it.
-// The step is stamped with the present, which dates a replica's leaving.
-func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Duration) {
+// Pursue has a leader take the next step of a move, if the group is ready for it. The fence is the store
+// version that the group's own log has. The step is stamped with the present, which dates a replica's leaving.
+func (r *Replica) Pursue(move *wire.Relocation, fence memory.Version, present memory.Time, now time.Duration) {
 	if !r.mayChange() || r.Version >= wire.After(move.ID) {
 		return
 	}
 	if due := &r.leader.due; due.move != move.ID || due.from != r.Version {
 		*due = dueStep{move.ID, r.Version, now}
 	}
-	next, possible := step(r.Roster, move, func(id wire.NodeID) bool { return r.keepsMajorityWithout(id, now) })
+	next, possible := r.nextRoster(move, fence, now)
+	unfit := func(id wire.NodeID) bool { return next.Votes(id) && !r.fit(r.leader.follower(id), now) }
 	switch {
 	case !possible:
 	case !next.Votes(r.Self):
-		r.offer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
-	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
+		r.offer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) && next.Votes(f.id) })
+		r.offer(now, func(f *follower) bool { return r.Swapping() && next.Votes(f.id) }) // a later order may name none that can
+	case !slices.ContainsFunc(r.Learners(), unfit):
 		e := wire.JSONEntry(wire.RosterEntry, wire.RosterChange{From: r.Roster, To: next})
 		e.Time = present
 		r.submit()
@@ -41,28 +43,63 @@ func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Du
 	}
 }
 
-// step returns the next roster on the way. A newcomer votes before anyone leaves,
+// nextRoster returns the next on the way. A newcomer votes before anyone leaves,
 // even a voter that seems dead: with only two, one more loss would be the end.
-func step(from wire.Roster, move *wire.Relocation, mayLeave func(wire.NodeID) bool) (next wire.Roster, possible bool) {
-	wanted := func(id wire.NodeID) bool { return slices.Contains(move.Voters, id) }
-	next = wire.Roster{Version: from.Version.Toward(move.ID), Voters: slices.Clone(from.Voters)}
-	missing := slices.IndexFunc(move.Voters, func(id wire.NodeID) bool { return !from.Votes(id) })
-	surplus := slices.IndexFunc(from.Voters, func(id wire.NodeID) bool { return !wanted(id) && mayLeave(id) })
+func (r *Replica) nextRoster(move *wire.Relocation, fence memory.Version, now time.Duration) (next wire.Roster, possible bool) {
+	next = wire.Roster{Version: r.Version.Toward(move.ID), Voters: r.Voters}
+	missing, surplus := wire.Without(move.Voters, r.Voters), wire.Without(r.Voters, move.Voters)
 	switch {
-	case from.Joining(from.Learner) && wanted(from.Learner):
-		next.Voters = append(next.Voters, from.Learner)
-	case from.Learner != 0: // it goes
-	case missing >= 0:
-		next.Learner, next.JoinedAt = move.Voters[missing], next.Version
-	case surplus >= 0:
-		next.Learner, next.Voters = from.Voters[surplus], slices.Delete(next.Voters, surplus, surplus+1)
-	case len(from.Voters) > len(move.Voters):
-		return from, false
+	case r.Swapping():
+		// It only goes forward, whatever has been ordered since. A step to any other voters could have a quorum that meets none of the swap's.
+		next.Voters, possible = r.VotersAfter(), true
+		next.SetLearners(r.Outgoing)
+	case fence >= memory.JointSwaps && len(r.Voters) >= 3 && len(r.Voters)%2 == 1:
+		possible = r.stepJointly(&next, missing, surplus, now)
+	default: // an even roster is best left at once, and a repaired one outlives no zone yet
+		possible = r.stepSingly(&next, missing, surplus, now)
 	}
-	if next.Learner == 0 && slices.Equal(slices.Sorted(slices.Values(next.Voters)), slices.Sorted(slices.Values(move.Voters))) {
+	if next.AtRest() && sameNodes(next.Voters, move.Voters) {
 		next.Version, next.Voters = wire.After(move.ID), move.Voters
 	}
-	return next, true
+	return next, possible
+}
+
+func sameNodes(a, b []wire.NodeID) bool { return len(a) == len(b) && len(wire.Without(a, b)) == 0 }
+
+// stepJointly has all newcomers learn together, and then begins one swap. The group thus counts only by its former
+// voters and by the move's, and never by a mixture, of which one zone could have half.
+func (r *Replica) stepJointly(next *wire.Roster, missing, surplus []wire.NodeID, now time.Duration) (possible bool) {
+	switch {
+	case r.Learner != 0 && (r.JoinedAt == 0 || !sameNodes(r.Learners(), missing)): // they go
+	case r.Learner == 0 && len(missing) > 0:
+		next.SetLearners(missing)
+		next.JoinedAt = next.Version
+	case len(missing)+len(surplus) > 0:
+		next.Voters, next.Incoming, next.Outgoing = slices.Concat(r.Voters, missing), missing, surplus
+		return r.mostAnswer(next.VotersAfter(), now)
+	}
+	return true
+}
+
+// stepSingly adds or drops one node.
+func (r *Replica) stepSingly(next *wire.Roster, missing, surplus []wire.NodeID, now time.Duration) (possible bool) {
+	switch {
+	case r.Joining(r.Learner) && slices.Contains(missing, r.Learner):
+		next.Voters = append(slices.Clone(r.Voters), r.Learner)
+	case r.Learner != 0: // it goes
+	case len(missing) > 0:
+		next.Learner, next.JoinedAt = missing[0], next.Version
+	default:
+		for i, leaver := range surplus {
+			// In an even roster the step's own commit shows who is up, and a wait would only prolong the time in which half can stop the group.
+			if rest := wire.Without(r.Voters, surplus[i:i+1]); len(r.Voters)%2 == 0 || r.mostAnswer(rest, now) {
+				next.Learner, next.Voters = leaver, rest
+				return true
+			}
+		}
+		return len(surplus) == 0
+	}
+	return true
 }
 
 // A dueStep is since when a leader has had a move's next step to take.
@@ -72,17 +109,14 @@ type dueStep struct {
 	since time.Duration
 }
 
-// keepsMajorityWithout reports whether most of the other voters are up. Three of five are a majority, but if one
+// mostAnswer reports whether most of the voters that a step leads to are up. Three of five are a majority, but if one
 // of those leaves, the four can never take another step. So only answers from after the step came due count.
-// In an even roster the step's own commit shows it, and a wait would only prolong the time in which half can stop the group.
-func (r *Replica) keepsMajorityWithout(leaver wire.NodeID, now time.Duration) bool {
+func (r *Replica) mostAnswer(voters []wire.NodeID, now time.Duration) bool {
 	l := r.leader
-	answers := func(id wire.NodeID) bool {
+	return wire.HasMajority(voters, func(id wire.NodeID) bool {
 		f := l.follower(id)
 		return id == r.Self || f.confirmedAt >= l.due.since && !f.doubted && now-f.heardAt < outOfTouchAfter
-	}
-	rest := slices.DeleteFunc(slices.Clone(r.Voters), func(id wire.NodeID) bool { return id == leaver })
-	return len(r.Voters)%2 == 0 || wire.HasMajority(rest, answers)
+	})
 }
 
 func (r *Replica) applyChange(entry *raftpb.Entry, mark func(kv.Batch), now time.Duration) error {

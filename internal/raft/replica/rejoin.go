@@ -24,7 +24,7 @@ import (
 // A new cluster and a power loss on every machine are the same case. One old
 // disk in a group at a time is tolerated.
 //
-// The learner is asked too, since it may have been a voter one roster ago or be
+// A learner is asked too, since it may have been a voter one roster ago or be
 // one in the next. A newcomer need not wait for all; see neverVoted. Nor need one of
 // five voters (absentee.go), or one of three whose group has a sidelined node (sideline.go).
 type rejoin struct {
@@ -205,8 +205,8 @@ func (r *Replica) closeRound(now time.Duration) error {
 	term, best := r.Term(), wire.LogPosition{}
 	for _, id := range r.Peers() {
 		answer := j.answers[id]
-		// A learner's log is no bound, since it could not lead the others there. It is
-		// counted only among four voters or more, so a third has what it helped to commit.
+		// A learner's log is no bound, since it could not lead the others there. Any quorum
+		// that has counted it had most of these voters too, so another has what it helped to commit.
 		if r.Votes(id) && best.Behind(answer.Last) {
 			best = answer.Last
 		}

@@ -151,7 +151,7 @@ func TestUnreachableBoundNamesTheDeadNode(t *testing.T) {
 		}
 	}
 
-	g.lost = 1
+	g.lost = []wire.NodeID{1}
 	if g.run(5 * time.Second); len(g.serving()) != 1 {
 		t.Fatal("declaring node 1 lost did not end the wait")
 	}
@@ -175,7 +175,7 @@ func TestWaitEndsWithAWitnessOrADeclaredLoss(t *testing.T) {
 	}
 	g.wantServing()
 
-	g.lost = 3
+	g.lost = []wire.NodeID{3}
 	if g.run(3 * time.Second); !g.write(1, "after the loss") {
 		t.Fatal("declaring node 3 lost did not end the wait")
 	}

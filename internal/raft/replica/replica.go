@@ -165,6 +165,8 @@ func (r *Replica) startRaft() (err error) {
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		// mayChange allows one change at a time. Raft cannot read ours, and would drop the one that ends a swap.
+		DisableConfChangeValidation: true,
 		// Only a leader with work to do ticks, so these pace its probes and end a
 		// transfer that hangs.
 		HeartbeatTick:            1,

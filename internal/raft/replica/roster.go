@@ -15,7 +15,7 @@ import (
 
 // A replica goes by the newest roster that it knows to be committed, however it
 // learned of it: from its log, a snapshot, a peer or the map. That may be ahead of
-// its log. It then cannot win an election, because any majority of a roster
+// its log. It then cannot win an election, because any quorum of a roster
 // includes a voter that has the roster's entry.
 
 // Adopt takes a committed roster, if it is news. A leader goes by its own log: one
@@ -43,24 +43,30 @@ func (r *Replica) adopt(next wire.Roster) error {
 	return r.saveHeader()
 }
 
-// reconfigure takes Raft to a roster one node at a time, newcomers first.
+// reconfigure takes Raft to a roster: out of any swap, then one node at a time, newcomers first, and into the next swap.
+// Raft may commit by each configuration on the way. At a leader, those are only the two rosters' own.
 func (r *Replica) reconfigure(next wire.Roster) {
-	change := func(kind raftpb.ConfChangeType, id wire.NodeID) {
-		r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+	if r.Swapping() {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
-	for _, id := range next.Voters {
-		if !r.Votes(id) {
-			change(raftpb.ConfChangeAddNode, id)
-		}
+	singly := slices.Concat(
+		changes(raftpb.ConfChangeAddNode, wire.Without(next.VotersBefore(), r.VotersAfter())),
+		changes(raftpb.ConfChangeRemoveNode, wire.Without(r.Members(), next.Members())),
+		changes(raftpb.ConfChangeAddLearnerNode, slices.Concat(next.Learners(), next.Incoming)))
+	for change := range slices.Chunk(singly, 1) {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Changes: change})
 	}
-	for _, id := range r.Members() {
-		if !next.Has(id) {
-			change(raftpb.ConfChangeRemoveNode, id)
-		}
+	if next.Swapping() {
+		jointly := slices.Concat(changes(raftpb.ConfChangeAddNode, next.Incoming), changes(raftpb.ConfChangeAddLearnerNode, next.Outgoing))
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: jointly})
 	}
-	if next.Learner != 0 {
-		change(raftpb.ConfChangeAddLearnerNode, next.Learner)
+}
+
+func changes(kind raftpb.ConfChangeType, nodes []wire.NodeID) (all []*raftpb.ConfChangeSingle) {
+	for _, id := range nodes {
+		all = append(all, &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))})
 	}
+	return all
 }
 
 // Compare takes a peer's roster, and answers with this replica's if that is newer.

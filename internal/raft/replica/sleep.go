@@ -33,7 +33,7 @@ func (r *Replica) Idle(now time.Duration) bool {
 	}
 	last := r.log.Last().Index
 	applying := r.log.Applied() != last || len(r.committed) > 0 || r.behind || r.backlog > 0
-	joining := r.rejoin != nil || r.installing || r.Learner != 0 || now < r.forgotUntil
+	joining := r.rejoin != nil || r.installing || !r.AtRest() || now < r.forgotUntil
 	owesMail := r.holding || r.withheld != nil || r.inLine || r.canvassing > 0 || r.invitation.message != nil
 	well := r.Health == Well && r.canLead() && !r.Unable
 	r.chase.reach(r.log.Applied())

@@ -207,7 +207,7 @@ func (t *Thrift) sendAllTo(p *peer, now time.Duration) {
 // about to. It returns when the first of them will be late.
 func (r *Replica) feedMajority(now time.Duration) (next time.Duration) {
 	l, last := r.leader, r.log.Last().Index
-	if l.hurried || l.successor != 0 {
+	if l.hurried || l.successor != 0 || r.Swapping() {
 		l.hurried = false
 		r.sendAllHeld(now)
 	}

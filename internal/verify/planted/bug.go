@@ -47,7 +47,7 @@ type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
 	savedBugs, absenteeBugs, sidelineBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
-	backupBugs, vaultBugs, incrementBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
+	backupBugs, vaultBugs, incrementBugs, moveBugs, swapBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, certificateBugs, shareBugs, packageBugs, pagingBugs, langGraphBugs, steadyEntryBugs, closingBugs, feedBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, doorBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,

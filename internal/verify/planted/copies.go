@@ -28,7 +28,7 @@ var copyBugs = []bug{
 	{
 		name: "leader-alone-vouches-for-the-target", promise: check.Gone,
 		mistake: "A leader confirms an erase that no other replica has seen at the target.",
-		edits:   []edit{{"node/evidence/sight.go", `wire.HasMajority(voters, agrees)`, `slices.ContainsFunc(voters, agrees)`}},
+		edits:   []edit{{"node/evidence/sight.go", `roster.HasQuorum(agrees)`, `slices.ContainsFunc(roster.Voters, agrees)`}},
 		test:    test{"node", "TestNoEraseIsConfirmedAtAClone"},
 	},
 	{

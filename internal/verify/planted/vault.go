@@ -47,7 +47,7 @@ var vaultBugs = []bug{
 	{
 		name: "leader-alone-saves-the-keys", promise: check.Fenced,
 		mistake: "A revocation is confirmed once the control group's leader has saved it, perhaps at a clone.",
-		edits:   []edit{{"node/controller/saved_keys.go", `wire.HasMajority(c.group.Voters(),`, `wire.HasMajority([]wire.NodeID{c.Self},`}},
+		edits:   []edit{{"node/controller/saved_keys.go", `c.group.Roster().HasQuorum(`, `wire.HasMajority([]wire.NodeID{c.Self},`}},
 		test:    test{"node", "TestNoRevocationIsConfirmedAtACloneAlone"},
 	},
 	{

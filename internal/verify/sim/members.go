@@ -124,11 +124,12 @@ func (w *world) rosterLogged(m *machine, attrs []slog.Attr) {
 		return
 	}
 	w.rosters[group] = append(known, roster)
-	w.judgeZones(group, roster.Voters)
+	w.judgeZones(group, roster)
 	if len(known) == 0 {
 		return
 	}
-	switch last := known[len(known)-1]; {
+	last := known[len(known)-1]
+	switch w.stepLogged(group, last, roster); {
 	case last.Learner == 0 || roster.Has(last.Learner):
 	case last.JoinedAt != 0:
 		w.count(moveOvertaken)
@@ -142,7 +143,11 @@ func (w *world) rosterLogged(m *machine, attrs []slog.Attr) {
 }
 
 func sameMembers(a, b wire.Roster) bool {
-	return a.Learner == b.Learner && slices.Equal(slices.Sorted(slices.Values(a.Voters)), slices.Sorted(slices.Values(b.Voters)))
+	return sameNodes(a.Learners(), b.Learners()) && sameNodes(a.VotersBefore(), b.VotersBefore()) && sameNodes(a.VotersAfter(), b.VotersAfter())
+}
+
+func sameNodes(a, b []wire.NodeID) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
 // replicaLogged follows the replicas that a node makes and deletes.

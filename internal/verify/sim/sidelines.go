@@ -60,10 +60,11 @@ const (
 	zoneSettledAfter = 7 * time.Second
 )
 
-// plotting is the part of a profile that only those seeds have.
+// plotting is the part of a profile that only those seeds and the swapping ones have.
 type plotting struct {
 	Plots     bool
 	OnlyPlots bool
+	Swaps     bool // see FirstSwappingSeed
 }
 
 func (p *profile) drawPlotting(d dice) {
@@ -124,6 +125,9 @@ func (w *world) hasStoreFloor(version memory.Version) bool {
 // allAreWell reports whether the last plot has left no trace, and the store floor allows sidelines.
 func (w *world) allAreWell() bool {
 	unwell := func(m *machine) bool {
+		if !m.joined {
+			return false
+		}
 		reply := w.askNode(m, wire.NodeCall{Map: true})
 		return !w.caughtUp(reply) || len(reply.Map.Sidelines().Orders) > 0
 	}

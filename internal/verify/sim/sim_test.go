@@ -61,6 +61,16 @@ func TestAKeyPastItsRateInBytes(t *testing.T) {
 	}
 }
 
+func TestFaultsAtEachStepOfASwap(t *testing.T) {
+	longtest.Mark(t)
+	total := sweep(t, sim.Seeds(sim.FirstSwappingSeed, 36))
+	for _, c := range sim.SwapCases {
+		if total.Cases[c] == 0 {
+			t.Errorf("there was no case of: %s", c)
+		}
+	}
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	longtest.Mark(t)
 	text, err := os.ReadFile("testdata/failed-seeds.txt")

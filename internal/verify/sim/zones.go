@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,6 +15,7 @@ import (
 
 const (
 	zonesJudged Case = "changes of voters that had to outlive each zone"
+	stepsJudged Case = "steps of moves that had to outlive each zone"
 
 	// plannerLag is how long the control group may go by a fault or a drain that has ended.
 	plannerLag = controller.UpFor + time.Second
@@ -23,7 +25,7 @@ const (
 // zoneAt returns the zone of the machine with an index. In one ordinary seed of five, the fourth and the fifth share the first one's.
 func (w *world) zoneAt(i int) string {
 	zones := [maxNodes]int{0, 1, 2, 0, 1, 2}
-	if w.seed%5 == 4 && !w.Plots {
+	if w.seed%5 == 4 && !w.Plots && !w.Swaps {
 		zones = [maxNodes]int{0, 1, 2, 0, 0, 1}
 	}
 	return fmt.Sprint("zone", zones[i])
@@ -45,33 +47,61 @@ func (w *world) stayingZones(cluster *wire.Map) int {
 	return len(zones)
 }
 
-// moveOrdered notes the voters of a move that has no excuse to crowd a zone.
+// An order is the latest that the planner has given for a group.
+type order struct {
+	voters     []wire.NodeID
+	belowFloor bool // of swaps
+	mustSpread bool // the planner had no excuse to crowd a zone
+	// Unless the group was spread when these orders began, and each of them is, it may have to pass through a crowded roster.
+	mayCrowd bool
+}
+
 func (w *world) moveOrdered(group wire.GroupID, voters []wire.NodeID) {
-	delete(w.mustSpread, group)
-	if w.hasHadThreeZones() && w.isSpread(group) {
-		w.mustSpread[group] = voters
+	swaps := w.FoundedAt >= memory.JointSwaps || w.cases[storeFloorRaised]+w.cases[upgradedOffline] > 0
+	last, isKnown := w.lastRoster(group)
+	spread := isKnown && w.outlivesEachZone(last.VotersBefore()) && w.outlivesEachZone(last.VotersAfter())
+	earlier := w.orders[group]
+	unfinished := earlier.voters != nil && (!last.AtRest() || !sameNodes(last.Voters, earlier.voters))
+	w.orders[group] = order{
+		voters: voters, belowFloor: !swaps, mustSpread: w.hasHadThreeZones() && spread && last.AtRest(),
+		mayCrowd: !swaps || !spread || !w.outlivesEachZone(voters) || unfinished && earlier.mayCrowd,
 	}
 }
 
-// isSpread reports whether a group is at rest, and outlives each zone. One that does not is mended step by step.
-func (w *world) isSpread(group wire.GroupID) bool {
-	known := w.rosters[group]
-	if len(known) == 0 {
-		return false
+func (w *world) lastRoster(group wire.GroupID) (_ wire.Roster, isKnown bool) {
+	if known := w.rosters[group]; len(known) > 0 {
+		return slices.MaxFunc(known, func(a, b wire.Roster) int { return cmp.Compare(a.Version, b.Version) }), true
 	}
-	last := slices.MaxFunc(known, func(a, b wire.Roster) int { return cmp.Compare(a.Version, b.Version) })
-	return last.Learner == 0 && w.outlivesEachZone(last.Voters)
+	if listed := w.operator.Map().Group(group); listed != nil && w.Swaps {
+		return listed.Roster(), true
+	}
+	return wire.Roster{}, false
 }
 
-// judgeZones fails a change of voters that gives one zone half of a group, though the nodes allow better.
-// It leaves out the steps on the way to a move's voters, in which three zones cannot avoid that.
-func (w *world) judgeZones(group wire.GroupID, voters []wire.NodeID) {
-	if !sameMembers(wire.Roster{Voters: voters}, wire.Roster{Voters: w.mustSpread[group]}) {
-		return
+// ordersAreSpread reports whether every group must outlive the loss of a zone now.
+func (w *world) ordersAreSpread() bool {
+	for _, o := range w.orders {
+		if o.mayCrowd {
+			return false
+		}
 	}
-	w.count(zonesJudged)
-	if !w.outlivesEachZone(voters) {
-		w.fail("one zone has half of the voters %v of group %d", voters, group)
+	return true
+}
+
+// judgeZones fails a roster that one zone could stop, though the nodes allow better. Below the
+// floor of swaps it leaves out the steps on the way to a move's voters, in which three zones cannot avoid that.
+func (w *world) judgeZones(group wire.GroupID, roster wire.Roster) {
+	o := w.orders[group]
+	if o.mustSpread && sameNodes(roster.VotersAfter(), o.voters) {
+		if w.count(zonesJudged); !w.outlivesEachZone(o.voters) {
+			w.fail("one zone has half of the voters %v of group %d", o.voters, group)
+		}
+	}
+	// A repair leaves one voter, whatever was ordered.
+	if o.voters != nil && !o.mayCrowd && len(roster.Voters) >= placement.Replication {
+		if w.count(stepsJudged); !w.outlivesEachZone(roster.VotersBefore()) || !w.outlivesEachZone(roster.VotersAfter()) {
+			w.fail("one zone has half of the voters %+v of group %d, on its way to %v", roster, group, o.voters)
+		}
 	}
 }
 

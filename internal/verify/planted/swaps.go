@@ -1,0 +1,83 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+const (
+	quorumFile = "wire/quorum.go"
+	moveFile   = "raft/replica/move.go"
+)
+
+var swapBugs = []bug{
+	{
+		name: "moves-never-swap", promise: check.Available,
+		mistake: "A move adds and drops one voter at a time, so one zone has half of them for a moment.",
+		edits:   []edit{{moveFile, `fence >= memory.JointSwaps && `, `fence == 0 && `}},
+		sign:    sign{"a zone has half of a group", "on its way to"},
+	},
+	{
+		name: "swap-below-its-floor", promise: check.Saved,
+		mistake: "A leader begins a swap in a log that store version 7 may still lead.",
+		edits:   []edit{{moveFile, `fence >= memory.JointSwaps && `, ``}},
+		test:    test{"raft/replica", "TestAMoveEndsThoughTheFloorRisesAtAnyStep"},
+	},
+	{
+		name: "version-7-misreads-a-swap", promise: check.Saved,
+		mistake: "A swap's entry has a form that store version 7 takes for a plain roster.",
+		edits:   []edit{{"wire/swap.go", `c.From.HasTail() || c.To.HasTail()`, `c.To.HasTail()`}},
+		test:    test{"wire", "TestStoreVersion7ReadsNoChangeOfRosterThatItWouldMisread"},
+	},
+	{
+		name: "swap-follows-a-later-order", promise: check.Saved,
+		mistake: "A swap ends in the voters of a later order, whose quorums need not meet its own.",
+		edits:   []edit{{moveFile, `	case r.Swapping():`, `	case r.Swapping() && sameNodes(r.VotersAfter(), move.Voters):`}},
+		test:    test{"raft/replica", "TestASwapOnlyGoesForward"},
+	},
+	{
+		name: "swap-toward-the-dead", promise: check.Available,
+		mistake: "A swap begins though most of the voters that it leads to have died.",
+		edits:   []edit{{moveFile, `return r.mostAnswer(next.VotersAfter(), now)`, `return true`}},
+		test:    test{"raft/replica", "TestNoSwapBeginsTowardVotersOfWhomMostHaveJustDied"},
+	},
+	{
+		name: "swap-awaits-one-newcomer", promise: check.Available,
+		mistake: "A swap begins once its first newcomer has caught up.",
+		edits:   []edit{{moveFile, `return next.Votes(id) && !r.fit(`, `return id == r.Learner && next.Votes(id) && !r.fit(`}},
+		test:    test{"raft/replica", "TestNoSwapBeginsUntilEveryNewcomerHasCaughtUp"},
+	},
+	{
+		name: "swaps-lease-has-one-side", promise: check.Linearizable,
+		mistake: "A leader's lease in a swap needs only most of the voters that it leads to.",
+		edits:   []edit{{quorumFile, `min(reached, majorityTime(r.VotersBefore(), timeOf))`, `min(reached)`}},
+		test:    test{"raft/replica", "TestASwapNeedsMostOfBothSides"},
+	},
+	{
+		name: "swaps-quorum-has-one-side", promise: check.Available,
+		mistake: "Nodes may be declared lost though a swap needs them, since only the voters that it leads to are counted.",
+		edits:   []edit{{quorumFile, ` && (!r.Swapping() || HasMajority(r.VotersBefore(), counts))`, ``}},
+		test:    test{"control/loss", "TestADeclarationCountsByTheQuorumsOfASwap"},
+	},
+	{
+		name: "raft-hears-of-no-swap", promise: check.Saved,
+		mistake: "A replica that starts amid a swap gives Raft only the voters that it leads to.",
+		edits:   []edit{{"raft/raftlog/log.go", `	if roster.Swapping() {`, `	if false {`}},
+		test:    test{"raft/replica", "TestASwapNeedsMostOfBothSides"},
+	},
+	{
+		name: "header-forgets-a-swap", promise: check.Saved,
+		mistake: "The disk keeps a swap's voters, but not who comes and who goes.",
+		edits:   []edit{{"raft/raftlog/log.go", "\tl.Header.Roster.CodeTail(c)\n", ""}},
+		test:    test{"raft/replica", "TestASwapNeedsMostOfBothSides"},
+	},
+	{
+		name: "swap-from-three-spares-one", promise: check.Saved,
+		mistake: "A rejoin does without one answer in a swap of five voters, though only three voted before it.",
+		edits:   []edit{{quorumFile, `min(len(r.VotersBefore()), len(r.VotersAfter()))`, `len(r.Voters)`}},
+		test:    test{"raft/replica", "TestARejoinInASwapFromThreeVotersSparesNobody"},
+	},
+	{
+		name: "leader-sleeps-amid-a-swap", promise: check.Linearizable,
+		mistake: "A leader sleeps amid a swap, and so serves by the leases of any majority.",
+		edits:   []edit{{"raft/replica/sleep.go", `!r.AtRest()`, `r.Learner != 0`}},
+		test:    test{"raft/replica", "TestNoReplicaSleepsAmidASwap"},
+	},
+}
