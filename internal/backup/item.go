@@ -42,10 +42,11 @@ const (
 	sequelItem                           // scope, imported with its sequel
 	formerOwnersItem                     // sealed
 	closedItem                           // nothing more: the owner is closed
+	misdatedItem                         // epoch, evidence with its misdate
 )
 
 func (it *item) isEvidence() bool {
-	return it.kind == evidenceItem || it.kind == importsItem || it.kind == importedItem || it.kind == sequelItem
+	return it.kind == evidenceItem || it.kind == misdatedItem || it.kind == importsItem || it.kind == importedItem || it.kind == sequelItem
 }
 
 func itemOf(record barrier.Carried) item {
@@ -58,6 +59,13 @@ func itemOf(record barrier.Carried) item {
 		return item{kind: derivedItem, record: record}
 	}
 	return item{kind: recordItem, record: record}
+}
+
+func evidenceItemOf(place memory.Hash, epoch uint64, evidence erase.Evidence) item {
+	if evidence.Misdated != 0 {
+		return item{kind: misdatedItem, place: place, epoch: epoch, evidence: evidence}
+	}
+	return item{kind: evidenceItem, place: place, epoch: epoch, evidence: evidence}
 }
 
 func importedItemOf(scope memory.Hash, imported erase.Imported) item {
@@ -75,9 +83,11 @@ func (it *item) Code(c *codec.Coder) {
 	case ownerItem:
 		codec.Uint(c, &it.epoch)
 		codec.Uint(c, &it.revision)
-	case evidenceItem:
+	case evidenceItem, misdatedItem:
 		codec.Uint(c, &it.epoch)
-		it.evidence.Code(c)
+		if it.evidence.CodeWithoutMisdate(c); it.kind == misdatedItem {
+			codec.Word(c, &it.evidence.Misdated)
+		}
 	case recordItem:
 		it.record.Code(c)
 	case derivedItem:
@@ -125,7 +135,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 		switch it.kind {
 		case ownerItem:
 			v.AdoptOwner(it.place, it.epoch, it.revision)
-		case evidenceItem:
+		case evidenceItem, misdatedItem:
 			b.Set(layout.Evidence(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case importsItem:
 			b.Set(layout.Imports(it.place), codec.Append(nil, &it.imports))

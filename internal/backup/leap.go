@@ -93,6 +93,19 @@ func (n *Note) bringUnder(ceiling wire.Ceiling) {
 	}
 }
 
+// misdatedErases returns, by epoch, the times that bringUnder has taken from an owner's erases. Their receipts still have them.
+func misdatedErases(notes []Note) (times map[uint64]memory.Time) {
+	for i := range notes {
+		if n := &notes[i]; n.Epoch != 0 && n.excess != 0 {
+			if times == nil {
+				times = map[uint64]memory.Time{}
+			}
+			times[n.Epoch] = n.Time.Add(n.excess)
+		}
+	}
+	return times
+}
+
 func errEvidenceAhead(plan *wire.RestorePlan, kept []wire.Backup, present memory.Time) error {
 	err := fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
 	for _, earlier := range slices.Backward(kept) {

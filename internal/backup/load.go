@@ -49,6 +49,8 @@ type Loader struct {
 	Version2 bool
 	// Version5 adds the evidence of shortened threads that imports read below store floor 6, and leaves out Parted.
 	Version5 bool
+	// Version7 leaves out the times that wrong clocks have given to erases.
+	Version7 bool
 	// Trial is for a verification or a rehearsal, beside which the target's cluster may go on.
 	Trial bool
 	// MaxNotes bounds the evidence that it holds at once, and in proportion what it remembers of the changes.
@@ -63,9 +65,10 @@ type Loader struct {
 	part  *partReader
 	owner *owner // whose items of the snapshot are being read
 	// An owner's notes become items, of which there may be too many for one Load.
-	unsent []erased // of that owner
-	queued []item
-	sorter sorter
+	unsent   []erased               // of that owner
+	misdated map[uint64]memory.Time // some of those, by epoch
+	queued   []item
+	sorter   sorter
 
 	tally wire.Tally
 	load  Load
@@ -123,7 +126,7 @@ func (l *Loader) advance() (err error) {
 	switch p := l.part; {
 	case len(l.unsent) > 0:
 		e := l.unsent[0]
-		l.add(item{kind: evidenceItem, place: l.owner.place, epoch: e.epoch, evidence: erase.Evidence{Time: e.time, Scope: e.scope}})
+		l.add(evidenceItemOf(l.owner.place, e.epoch, erase.Evidence{Time: e.time, Scope: e.scope, Misdated: l.misdated[e.epoch]}))
 		if l.unsent = l.unsent[1:]; l.plan.Fences.Store >= memory.Increments {
 			l.load.Next.Replayed++
 		}
@@ -383,6 +386,9 @@ func (l *Loader) beginOwner(counters item) (err error) {
 		return err
 	}
 	counters.revision, l.unsent = max(counters.revision, l.owner.revision), l.owner.erases
+	if !l.Version7 {
+		l.misdated = misdatedErases(l.owner.notes)
+	}
 	l.load.Next.Place, l.load.Next.Tally = place, l.tally
 	l.tally.Add(l.owner.tally)
 	l.add(counters)

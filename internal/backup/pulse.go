@@ -36,6 +36,8 @@ type pulse struct {
 	ProofKeys wire.ProofKeys      `json:"proof_keys,omitempty"` // likewise
 
 	CertificateFloor memory.Time `json:"certificate_floor,omitzero"` // likewise; the first release of that version passes over it
+
+	Retentions wire.FormerRetentions `json:"retentions,omitempty"`
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
@@ -50,7 +52,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := recordCertificateFloor(b, e.Stream, e.CertificateFloor); err != nil {
 		return err
 	}
-	next := pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor}
+	next := pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys, e.CertificateFloor, e.Retentions}
 	err := onReserve(b, func() error { return update(b, pulseName, next.replace) })
 	if errors.Is(err, ErrDamaged) {
 		return putOnReserve(b, pulseName, next)
@@ -108,6 +110,19 @@ func (p *pulse) addTo(plan *wire.RestorePlan, logged revisions) {
 		if !p.isOutdated(waiting, plan, logged) {
 			p.addPolicy(plan, waiting)
 		}
+	}
+}
+
+// passOn gives a plan the other settings that a cluster at that store floor can log.
+func (p *pulse) passOn(plan *wire.RestorePlan, floor memory.Version) {
+	if floor >= memory.KnownTemplates {
+		plan.Templates = p.Templates
+	}
+	if floor >= memory.SignedProofs {
+		plan.ProofKeys = p.ProofKeys
+	}
+	if floor >= memory.KeptRetentions {
+		plan.Retentions = p.Retentions
 	}
 }
 

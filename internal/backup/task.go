@@ -229,12 +229,7 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 		return nil, nil, fmt.Errorf("the cluster was lost while it switched a policy on, which a restore below a store floor of %d would drop; "+
 			"restore into a new cluster of this binary, or raise the floor", memory.MendedVersion)
 	}
-	if max(e.Floor, plan.Fences.Store) >= memory.KnownTemplates {
-		plan.Templates = last.Templates
-	}
-	if max(e.Floor, plan.Fences.Store) >= memory.SignedProofs {
-		plan.ProofKeys = last.ProofKeys
-	}
+	last.passOn(plan, max(e.Floor, plan.Fences.Store))
 	if max(e.Floor, plan.Fences.Store) < memory.ProvenThreads {
 		plan.Unmended = wire.Unmended{}
 	}

@@ -124,7 +124,7 @@ func (w *Writer) fill() (done bool) {
 				w.add(item{kind: closedItem})
 			}
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
-				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
+				w.add(evidenceItemOf(o.Place(), epoch, evidence))
 			}
 			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(layout.Imports(o.Place())), &imports.imports) == nil {
 				w.add(imports)

@@ -38,6 +38,8 @@ type backups struct {
 	// Gone are the complete ones that the target lacked at the last look, from store floor 6. They may come back.
 	Gone []memory.Time `json:"gone,omitempty"`
 
+	Retentions wire.FormerRetentions `json:"retentions,omitempty"` // see retention.go
+
 	Problem string `json:"problem"` // of the last task
 	Silence string `json:"silence"` // of the last pulse
 
@@ -54,12 +56,7 @@ const (
 func (m *Machine) saveBackups() {
 	b := &m.backups
 	m.reviseIncrements()
-	var kept wire.Keeping
-	if len(b.Kept) > 0 {
-		kept = wire.Keeping{Oldest: b.Kept[0].Time, Retention: b.Target.Retention()}
-		_, kept.Since = b.spared()
-	}
-	if kept != b.Order.Kept {
+	if kept := b.keeping(); kept != b.Order.Kept {
 		b.order(func(o *wire.BackupOrder) { o.Kept = kept })
 	}
 	m.save(layout.ControlBackups.Key(), b)
@@ -143,6 +140,7 @@ func (m *Machine) setTarget(call *wire.BackupCall) *memory.Error {
 	case t.RetentionSeconds/t.EverySeconds >= maxKept:
 		return invalid("a backup every %v for %v makes more than %d; take fewer, or keep them for less long", t.Every(), t.Retention(), maxKept)
 	}
+	m.changeRetention(t.Retention())
 	if b.Target = t; b.State == "" {
 		b.State, b.Stream, b.Problem = wire.TargetSetting, cmp.Or(b.Stream, m.newStream()), ""
 		b.Key = call.Key
@@ -194,14 +192,14 @@ func (m *Machine) advanceBackups() {
 	step, prune, changed := b.Order.Step, b.Prune, m.mendsBackups() && m.followLeaps()
 	spared, _ := b.spared()
 	for _, kept := range b.Kept {
-		if kept.Time < spared && m.time >= kept.Time.Add(b.Target.Retention()) {
+		if kept.Time < spared && m.time >= kept.Time.Add(b.retentionOf(kept.Time)) {
 			b.Prune = max(b.Prune, kept.Time)
 		}
 	}
 	if m.mendsBackups() && len(b.Kept) >= maxKept {
 		changed = b.unlistDue() || changed
 	}
-	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every())
+	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.nextBackupAt()
 	due = due || len(b.Kept) < maxKept && m.awaitsIncrements()
 	switch {
 	case b.Order.Take != 0 && b.Order.Take <= b.Prune:
@@ -326,7 +324,7 @@ func (m *Machine) Pulse() *wire.Task {
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
 	e.Templates, e.KeysSaved, e.ProofKeys = m.templates, b.KeysSaved, m.signing.Public
-	e.Reserves, e.CertificateFloor = m.wantsIncrements(), m.cluster.CertificateFloor
+	e.Reserves, e.CertificateFloor, e.Retentions = m.wantsIncrements(), m.cluster.CertificateFloor, b.Retentions
 	if m.owesKeys() {
 		e.APIKeys = m.keysToSave()
 	}
@@ -384,6 +382,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 		b.dropTarget()
 	case r.Task.Kind == wire.PruneTask:
 		b.Kept, b.Prune = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return kept.Time <= b.Prune }), 0
+		b.dropRetentions(func(f wire.FormerRetention) bool { return len(b.Kept) == 0 || f.RaisedAt < b.Kept[0].Time })
 	default:
 		last := &b.Kept[len(b.Kept)-1]
 		*last = wire.BackupOf(last.Time, m.parts())

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func (m *Machine) followLeaps() bool {
 	count := len(b.Leaps)
 	b.Leaps = slices.DeleteFunc(b.Leaps, func(l leap) bool {
 		fillsList := len(b.Kept) >= maxKept && l.Spares == b.Kept[0].Time
-		return fillsList || m.Tick()-l.Tick >= wire.Tick(b.Target.Retention()/wire.TickPeriod)
+		return fillsList || m.Tick()-l.Tick >= wire.Tick(b.retentionOf(cmp.Or(l.Spares, memory.LastTime))/wire.TickPeriod)
 	})
 	passed := m.time.Sub(b.Seen)
 	if passed.Abs() < seenEvery {
@@ -40,7 +41,7 @@ func (m *Machine) followLeaps() bool {
 	}
 	if b.Seen != 0 && passed >= shortestLeap {
 		l := leap{Leap: wire.Leap{From: b.Seen, To: m.time}, Tick: m.Tick()}
-		if last := b.lastComplete(); last > b.Prune && passed >= b.Target.Retention()/4 { // a shorter one leaves it as much anyway
+		if last := b.lastComplete(); last > b.Prune && passed >= b.retentionOf(last)/4 { // a shorter one leaves it as much anyway
 			l.Spares = last
 		}
 		if b.Leaps = append(b.Leaps, l); len(b.Leaps) > maxLeaps {

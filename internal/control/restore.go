@@ -155,7 +155,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0, Identity: b.Order.Identity,
 			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates, ProofKeys: m.signing.Public, Floor: m.floors.Store.Version,
-			CertificateFloor: m.cluster.CertificateFloor,
+			CertificateFloor: m.cluster.CertificateFloor, Retentions: b.Retentions,
 		}
 		if m.mendsBackups() {
 			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling
@@ -190,7 +190,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	default:
 		r, plan := b.Restore, m.SealPlan(plan)
 		r.State, r.Backup, r.Rows, r.LaterCommits = wire.RestoreLoading, plan.Backup, plan.Rows, plan.LaterCommits
-		r.Extent = plan.Extent
+		r.Extent, r.Proven = plan.Extent, plan.LastWrite != 0 && m.floors.Store.Version >= memory.ProvenExtents
 		m.inherit(plan)
 		b.learnKeys(result.Keys)
 		plan = m.inheritTemplates(plan)
@@ -198,6 +198,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {
 			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}
+			b.inheritRetentions(plan)
 		}
 	}
 }
@@ -262,6 +263,7 @@ func (m *Machine) addProgress(status *wire.RestoreStatus) {
 func (m *Machine) describeRestore(status *wire.Backups) {
 	b := &m.backups
 	status.Restore = new(b.Restore.RestoreStatus)
+	status.Restore.Extent = b.Restore.Certain()
 	for i := range m.shards {
 		status.Restore.FallBack(m.shards[i].Backup.Lack, b.Restore.Backup)
 	}

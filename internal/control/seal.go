@@ -35,7 +35,7 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if err := cmp.Or(m.checkByteRate(call.Key), checkKeysPrefix(call.Key)); err != nil {
 		return nil, err
 	}
-	if err := m.checkIncrements(call.Backup); err != nil {
+	if err := cmp.Or(m.checkIncrements(call.Backup), m.checkRetention(call)); err != nil {
 		return nil, err
 	}
 	if call.Verb == wire.RestoreBackup {

@@ -26,7 +26,8 @@ func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.D
 		}
 		result.Report = []byte(attest.Sign(key, result.Report))
 	}
-	s.confirmErases(req, []wire.Erasure{{ID: wire.ErasureID{Time: op.ErasedAt, Place: op.Row.Place}}}, resp, now)
+	erased := min(op.ErasedAt, s.Shown().Time()) // a lost cluster's wrong clocks may have dated it
+	s.confirmErases(req, []wire.Erasure{{ID: wire.ErasureID{Time: erased, Place: op.Row.Place}}}, resp, now)
 }
 
 // answerErasures shows only erases that are confirmed, since an entry of the feed says so as a receipt does.

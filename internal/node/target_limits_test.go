@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -86,9 +85,6 @@ func TestASpentReserveStopsNoBackupWithoutIncrements(t *testing.T) {
 
 // A receipt's date for the backups, which a proof signs, is the time of the erase and one retention.
 func TestALongerRetentionProlongsNoEarlierBackup(t *testing.T) {
-	if openbug.Reproduces(t, "outlasts the retention under which it was taken") {
-		return
-	}
 	c, _ := newClusterWithIncrements(t, 1)
 	first := c.backups()[0].Time
 	c.keepBackupsFor10s()

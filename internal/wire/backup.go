@@ -84,33 +84,8 @@ type BackupOrder struct {
 	Increments IncrementsOrder `json:"increments,omitzero"` // from store floor 7
 }
 
-// Keeping is what a receipt needs to know of the backups at the target.
-type Keeping struct {
-	Oldest    memory.Time   `json:"oldest"` // zero if there is none
-	Retention time.Duration `json:"retention"`
-	Since     memory.Time   `json:"since,omitzero"` // from store floor 6: the retention of one has begun anew then
-}
-
 // ClockSlack is more than the clocks of two groups can be apart.
 const ClockSlack = 2 * time.Second
-
-// Until returns by when the backups that may hold what was erased at the given
-// time are deleted, or zero if none is left. If one has outlasted that date, the date moves on.
-func (k Keeping) Until(erased, present memory.Time) memory.Time {
-	switch latest := erased.Add(ClockSlack); {
-	case k.Oldest == 0 || k.Oldest > latest:
-		return 0
-	case present < max(latest, k.Since).Add(k.Retention):
-		return max(latest, k.Since).Add(k.Retention)
-	default:
-		return present.Add(k.Retention)
-	}
-}
-
-// IsOverdue reports whether the oldest backup has outlasted its retention.
-func (k Keeping) IsOverdue(present memory.Time) bool {
-	return k.Oldest != 0 && present >= max(k.Oldest, k.Since).Add(k.Retention)
-}
 
 // Rules are the orders that decide what is served, and to whom.
 type Rules struct {
@@ -161,6 +136,8 @@ type RestorePlan struct {
 
 	Templates []TemplateList `json:"templates,omitempty"`  // that the lost cluster knew at its last pulse; from store floor 7
 	ProofKeys ProofKeys      `json:"proof_keys,omitempty"` // likewise
+
+	Retentions FormerRetentions `json:"retentions,omitempty"`
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.
@@ -252,6 +229,8 @@ type Task struct {
 	APIKeys   *Keys  `json:"-"` // Pulse and Seal: for the target to keep
 	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had
 	Reserves  bool   `json:"-"` // Pulse: increments could fill the target, so it is to keep room for evidence
+
+	Retentions FormerRetentions `json:"-"` // Own and Pulse
 
 	CertificateFloor memory.Time `json:"-"` // Own and Pulse
 	Awaited          bool        `json:"-"` // Pulse: a caller waits to hear whether it has arrived
@@ -368,8 +347,20 @@ type RestoreStatus struct {
 	Extent
 	Refusal *string `json:"refusal"`
 
+	// Proven says that LastWrite holds for every shard. The first release of store version 7 gave the time of the one that came furthest.
+	Proven bool `json:"proven,omitzero"`
+
 	APIKeys     int  `json:"api_keys,omitzero"`      // that it has brought back
 	APIKeysLost bool `json:"api_keys_lost,omitzero"` // the target's were damaged or out of date, so it has brought back none
+}
+
+// Certain returns as much of the restore's Extent as is sure to hold, whichever binary has planned it.
+func (r *RestoreStatus) Certain() Extent {
+	e := r.Extent
+	if !r.Proven {
+		e.LastWrite = min(e.LastWrite, r.Backup)
+	}
+	return e
 }
 
 // RestoreState is a step of a restore. The cluster serves nothing before the last two.

@@ -1,19 +1,21 @@
-# A longer retention outdates signed dates (open)
+# A longer retention outdated signed dates
 
-**How it showed.** A tester who followed the manual got a proof with `backups_until`, and then raised the retention. The erased text was still at the target after that date.
+**Found by** a tester who followed the manual.
 
-**Cause.** The control group prunes by the present retention, as it applies each entry.
+**How it showed.** The tester got a proof with `backups_until`, and then raised the retention. The erased text was still at the target after that date.
 
-**Why it is open.** Each backup must keep the retention under which it was taken. That changes the stored state and the effect of log entries, so it needs store version 8.
-These ways round that were weighed, and not built:
+**Cause.** The control group pruned by the present retention, as it applied each entry.
 
-| Way | Why not |
+**Fix.** From store floor 8 the control group keeps each former retention, with the time at which it was raised, until its backups are gone. The prune, the sparing after a leap and the receipts go by that.
+The pulse carries the list, so that a restore prolongs nothing either. The next backup comes within half of the newest one's retention, since that would otherwise stay as the last.
+Below that floor the leader refuses a longer retention while there are backups.
+
+| Not chosen | Why |
 |---|---|
-| Refuse a longer retention while there are backups | The only way to get one would be to delete all backups. |
-| The leader deletes the earlier backups outside the log | The state would list them as complete, and would not spare the last one, or one from before a leap of the clocks. |
-| The leader logs the short retention again for a moment | Proofs of that moment would sign wrong dates, and nothing stored says when it is due. |
-| The leader holds the call back, or raises the retention in steps | Each new backup is promised the old retention meanwhile, so none of the steps is ever safe. |
+| The leader deletes the earlier backups outside the log | The state would list them as complete, and would not spare the last one. |
+| Raise the retention in steps | Each new backup is promised the old retention meanwhile, so no step is ever safe. |
+| Go by the retention in each manifest | It misses a shorter one that came between. |
 
-Version 8 needs one field in each kept backup, its latest end, which a shorter retention lowers and a longer one leaves. The prune and `backups_until` then both go by that.
+**Cost.** Shards know only the last former retention. After two raises, or for an erase in the 2 s before one, a receipt may show a later date than it did. The backups still go by the first.
 
-**Test.** `TestALongerRetentionProlongsNoEarlierBackup`, which is expected to fail.
+**Tests.** `TestALongerRetentionProlongsNoEarlierBackup`, `TestEachBackupKeepsTheShortestRetentionSinceItWasTaken`, `TestALongerRetentionWaitsForTheFloorThatKeepsTheFormer` and `test_a_restore_prolongs_no_backup_from_before_a_longer_retention`.

@@ -4,6 +4,7 @@
 
 **Cause.** That release stores the time of its most advanced shard in `last_write`. This build stores that of the least advanced in the same field, and nothing says which of the two has planned a restore.
 
-**Open.** A mark would be a new field in the control group's log, which a replica of that release drops. So it needs store version 8. To hide a mark in the time's last digits was rejected: `--until` gives round times in both builds.
+**Fix.** A restore that is planned at store floor 8 is marked `proven`, since no older binary can lead then. Of any other, the status and the command give only the backup's time, which holds whoever planned it.
+That also gives up the true times of `623c70bf`, which nothing tells from the false ones. To hide a mark in the time's last digits was rejected: `--until` gives round times in both builds.
 
-**Test.** `test_no_status_vouches_for_a_time_that_the_first_release_has_reported`, which is expected to fail.
+**Test.** `test_no_status_vouches_for_a_time_that_the_first_release_has_reported`.

@@ -146,6 +146,15 @@ const (
 
 // The rules of version 8.
 const (
+	// KeptRetentions lets a backup keep its retention when the target gets a longer one.
+	KeptRetentions = SteadyVersion
+
+	// MisdatedErases has a restore that undoes a leap of the clocks keep the time that each receipt has.
+	MisdatedErases = SteadyVersion
+
+	// ProvenExtents marks a restore whose reported time is known to hold for every shard.
+	ProvenExtents = SteadyVersion
+
 	// JointSwaps makes most of the voters that stay a quorum while a voter is replaced.
 	JointSwaps = SteadyVersion
 

@@ -63,7 +63,7 @@ func restore(w io.Writer, r *wire.RestoreStatus) {
 	switch r.State {
 	case wire.Restored:
 		line(w, "Restored backup %s: %s", r.Backup, Tally(r.Tally))
-		Extent(w, r.Extent)
+		Extent(w, r.Certain())
 		APIKeys(w, "It has brought back", r.APIKeys, r.APIKeysLost)
 	case wire.RestoreRefused:
 		line(w, "The restore was refused: %s.", *r.Refusal)

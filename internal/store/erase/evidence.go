@@ -13,6 +13,8 @@ import (
 type Evidence struct {
 	Time  memory.Time
 	Scope memory.Hash // zero if the erase gave a name that no record can have
+	// Misdated is the time that wrong clocks gave to the erase and its receipt, if a restore has moved Time back. It needs store floor 8.
+	Misdated memory.Time
 }
 
 // Scope hashes what an erase aims at. A namespace erase has no key, and an owner
@@ -35,6 +37,14 @@ func EraKey(era int) string { return "\xff" + strconv.Itoa(era) }
 
 // Code is the binary form.
 func (e *Evidence) Code(c *codec.Coder) {
+	if e.CodeWithoutMisdate(c); codec.Tail(c, e.Misdated != 0) {
+		codec.Word(c, &e.Misdated)
+		c.Require(e.Misdated != 0)
+	}
+}
+
+// CodeWithoutMisdate is for a form that goes on after it.
+func (e *Evidence) CodeWithoutMisdate(c *codec.Coder) {
 	codec.Word(c, &e.Time)
 	codec.Fixed(c, e.Scope[:])
 }

@@ -225,6 +225,7 @@ func (s *State) newRestore(plan *wire.RestorePlan) *Job {
 	loader.Trial = plan.Claim == 0 && !s.work.Journal.On()
 	loader.Version2 = s.StoreFence() < memory.StrictVersion
 	loader.Version5 = s.StoreFence() < memory.WholeVersion
+	loader.Version7 = s.StoreFence() < memory.MisdatedErases
 	return &Job{Location: plan.Target.Location, loader: loader}
 }
 

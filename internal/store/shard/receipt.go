@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -17,52 +18,53 @@ var (
 )
 
 // checkReceipt holds a receipt against the evidence of its erase. Its seal proves
-// nothing, since every client has the key to it.
-func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
+// nothing, since every client has the key to it. It returns the time of the erase by this cluster's clocks.
+func (r *reading) checkReceipt(op *wire.Op) (memory.Time, *memory.Error) {
 	place, stored := op.Row.Place, r.reader.Get(layout.Evidence(op.Row.Place, op.Row.Revision))
 	if stored == nil {
-		return errNoErase
+		return 0, errNoErase
 	}
 	var evidence erase.Evidence
 	if r.corrupt = codec.Decode(stored, &evidence); r.corrupt != nil {
-		return errNoErase
+		return 0, errNoErase
 	}
 	// Erases from before a restore are those of the lost cluster. A proof can say so.
-	if evidence.Time != op.ErasedAt || evidence.Time < r.rules.RestoredAt() && !op.Proves {
-		return errNoErase
+	if cmp.Or(evidence.Misdated, evidence.Time) != op.ErasedAt || evidence.Time < r.rules.RestoredAt() && !op.Proves {
+		return 0, errNoErase
 	}
 	owner := r.req.Owner
 	if owner == "" {
-		return nil
+		return evidence.Time, nil
 	}
 	// The name may have passed to another owner since.
 	if r.Place(owner) != place && !slices.Contains(r.rules.FormerPlaces(owner), place) || !r.owner.Aimed(evidence, op.Namespace, op.Key) {
-		return errOtherErase
+		return 0, errOtherErase
 	}
-	return nil
+	return evidence.Time, nil
 }
 
 // reportPurge answers a receipt.
 func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
-	if err := r.checkReceipt(op); err != nil {
-		return err
+	erased, refusal := r.checkReceipt(op)
+	if refusal != nil {
+		return refusal
 	}
-	report, err := r.rules.Holders.Report(r.reader, r.id, op.ErasedAt)
+	report, err := r.rules.Holders.Report(r.reader, r.id, erased)
 	if r.corrupt = err; err == nil {
-		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt, r.present), r.req.Owner != ""
+		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(erased, r.present), r.req.Owner != ""
 		r.reportDerivedCount(op, report)
 		result.Report = codec.Append(nil, report)
 		if op.Proves {
-			result.Report = wire.JSON(r.statement(op, report))
+			result.Report = wire.JSON(r.statement(op, erased, report))
 		}
 	}
 	return nil
 }
 
 // statement is of an erase that has passed checkReceipt. The node signs it.
-func (r *reading) statement(op *wire.Op, purge *wire.Purge) *wire.Statement {
+func (r *reading) statement(op *wire.Op, erased memory.Time, purge *wire.Purge) *wire.Statement {
 	s := &wire.Statement{State: "erased", OwnerID: op.Row.Place, Epoch: op.Row.Revision, ErasedAt: op.ErasedAt.UTC()}
-	s.Restored = op.ErasedAt < r.rules.RestoredAt()
+	s.Restored = erased < r.rules.RestoredAt()
 	if purge.At != 0 && !s.Restored {
 		s.State, s.PurgedAt = "purged", purge.At.UTC()
 		s.Vouched = slices.ContainsFunc(purge.Replicas, func(replica wire.ReplicaPurge) bool { return replica.Vouched })

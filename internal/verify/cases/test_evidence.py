@@ -13,7 +13,7 @@ import pytest
 from harness import DAY, Cluster, end, losses, lost_at, name, record, restored, sh, until, within
 from mocks import spawn_ahead
 from test_restores import copy_at_rest
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def lose(c: Cluster) -> None:
@@ -197,7 +197,6 @@ def test_a_restore_after_wrong_clocks_has_the_increments_from_before(tmp_path: P
     promise(c.get("ana", "note"), "a put from before that start is at the target, and cannot be restored")
 
 
-@open_bug
 def test_a_restore_after_wrong_clocks_proves_the_erases_since(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("bo", "secret")

@@ -1,10 +1,9 @@
 from pathlib import Path
 
 from harness import Cluster, lost_at, until
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@open_bug
 def test_no_status_vouches_for_a_time_that_the_first_release_has_reported(tmp_path: Path) -> None:
     c, target = Cluster(version=7, shards=2), tmp_path / "target"
     c.cli("backup", target)

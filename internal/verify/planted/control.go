@@ -95,9 +95,9 @@ var controlBugs = []bug{
 		mistake: "A shard reports on a receipt without looking for its erase.",
 		edits: []edit{{"store/shard/receipt.go",
 			`if stored == nil {
-		return errNoErase`,
+		return 0, errNoErase`,
 			`if stored == nil {
-		return nil`}},
+		return op.ErasedAt, nil`}},
 		sign: sign{"a forged receipt verified", "a forged receipt was answered"},
 	},
 	{

@@ -16,4 +16,16 @@ var restoreBugs = []bug{
 		edits:   []edit{{"backup/journal.go", `s.putRun(b, !s.Early)`, `s.putRun(b, true)`}},
 		test:    test{"node", "TestARestoreHasAMovedMemoryWheneverTheClusterIsLost"},
 	},
+	{
+		name: "longer-retention-reaches-back", promise: check.Gone,
+		mistake: "The prune goes by the present retention, whichever a backup was taken under.",
+		edits:   []edit{{"control/backups.go", `b.retentionOf(kept.Time)`, `b.Target.Retention()`}},
+		test:    test{"control", "TestEachBackupKeepsTheShortestRetentionSinceItWasTaken"},
+	},
+	{
+		name: "longer-schedule-keeps-the-last-backup", promise: check.Gone,
+		mistake: "No backup comes in time to replace one that has a former retention.",
+		edits:   []edit{{"control/retention.go", `min(every, retention/2)`, `max(every, retention/2)`}},
+		test:    test{"control", "TestEachBackupKeepsTheShortestRetentionSinceItWasTaken"},
+	},
 }
