@@ -14,7 +14,7 @@ import (
 func TestAReplyTellsOfItsOwnRequest(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}).Addresses()})
-	const ada, idHeader, ofPackage = `{"owner": "ada"}`, "X-Request-Id", api.HeaderStoreVersion + ": 7"
+	const ada, idHeader, ofPackage = `{"owner": "ada"}`, "X-Request-Id", api.HeaderStoreVersion + ": 99"
 
 	// One connection takes them all, so an id that stayed behind would show.
 	longest := strings.Repeat("a", 200)

@@ -22,6 +22,9 @@ Process = subprocess.Popen[bytes]
 ROOT = Path(__file__).resolve().parents[3]
 BIN = ROOT / "bin/cases"
 ENV = {"PATH": os.environ["PATH"]}
+Release = int | str  # a row of the table in docs/operate/upgrading.md
+FIRST_OF_7 = "7.0"
+
 DAY = 86400
 SOON = 20  # a lifetime in seconds that outlasts a few calls, also on a busy machine
 
@@ -30,7 +33,7 @@ losses: list[datetime] = []  # when a cluster was stopped
 ports = itertools.count(20000)
 
 
-def binary(version: int | None = None) -> str:
+def binary(version: Release | None = None) -> str:
     return str(BIN / (f"lethe-{version}" if version else "lethe"))
 
 
@@ -112,7 +115,7 @@ class Cluster:
         *node_flags: str,
         nodes: int = 1,
         shards: int = 2,
-        version: int | None = None,
+        version: Release | None = None,
         gateway_flags: Sequence[str] = (),
         start: bool = True,
     ) -> None:
@@ -170,7 +173,7 @@ class Cluster:
                 losses.append(datetime.now(UTC))
             end(node)
 
-    def upgrade(self, version: int | None = None) -> None:
+    def upgrade(self, version: Release | None = None) -> None:
         self.stop()
         self.binary = binary(version)
         self.start()
@@ -238,7 +241,7 @@ class Cluster:
     def erase(self, owner: str, path: str = "") -> Any:
         """Erases a key, or else clears the owner, and returns the receipt."""
         scope: Json = {"scope": "key", **name(path)} if path else {"scope": "owner"}
-        if not path and self.binary == binary():  # the erase of a release up to 6 always clears
+        if not path and self.binary in (binary(), binary(7), binary(FIRST_OF_7)):  # the erase of a release up to 6 always clears
             scope["close"] = False
         return self.call("/v1/erase", {"owner": owner, **scope}).get("receipt")
 

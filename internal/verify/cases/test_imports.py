@@ -222,7 +222,6 @@ def test_a_replaced_value_stays_out_after_floor_3_skipped_its_expired_replacemen
     outlast(deadline)
     assert target.load(tuesday)
     target.upgrade()
-    target.raise_store_floor(7)
     wants_the_operators_word(target, monday)
     target.cli("import", "-", "--may-revive", stdin=monday)
     assert target.get("ana", "home")
@@ -305,7 +304,6 @@ def test_an_import_revives_no_thread_that_was_extended_at_floor_5(by_way_of_6: b
         target.upgrade(6)
         target.raise_store_floor(6)
     target.upgrade()
-    target.raise_store_floor(7)
     wants_the_operators_word(target, source.cli("export"))
 
 
@@ -325,15 +323,12 @@ def test_after_version_5_a_later_import_keeps_a_threads_order() -> None:
     promise(listed == ["3", "2", "1"], f"the copy lists {listed}")
 
 
-def test_a_cluster_that_began_at_floor_6_never_asks_about_a_line(tmp_path: Path) -> None:
+def test_a_cluster_that_began_at_floor_6_never_asks_about_a_line() -> None:
     source, c = Cluster(version=6), Cluster(version=6)
     source.put("ana", "first")
     assert c.load(source.cli("export"))
     source.put("ana", "second")
     lines = source.cli("export")
     c.upgrade()
-    for answered in ("import", "-", "--may-revive"), ("restore", tmp_path, "--accept-early-ends=1"):
-        assert "needs_floor" in c.try_cli(*answered, stdin=lines).stderr
-    c.raise_store_floor(7)
     promise(c.load(lines), "the import is refused")
     assert c.keys("ana") == ["first", "second"]

@@ -165,7 +165,7 @@ def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
     c.binary = binary()
     c.start()
     until(lambda: c.admin("floor/get", fleet="store")["floor"] > 5)
-    promise(within(60, lambda: c.admin("floor/get", fleet="store")["floor"] == 7), "the floor stays at 6")
+    promise(within(60, lambda: c.admin("floor/get", fleet="store")["floor"] == 8), "the floor stays below 8")
 
 
 def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:

@@ -64,7 +64,6 @@ def test_a_receipt_waits_for_a_founders_disk_from_before_floor_6() -> None:
     receipt = c.erase("ana")
     shutil.move(c.folder(3), "former")
     c.upgrade()
-    c.raise_store_floor(7)
     purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
     assert holds_secret(Path("former"))
     promise(not purged, "the receipt says purged, and the former disk has the text")

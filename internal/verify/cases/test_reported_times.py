@@ -1,11 +1,11 @@
 from pathlib import Path
 
-from harness import Cluster, lost_at, until
+from harness import FIRST_OF_7, Cluster, lost_at, until
 from verdict import promise
 
 
 def test_no_status_vouches_for_a_time_that_the_first_release_has_reported(tmp_path: Path) -> None:
-    c, target = Cluster(version=7, shards=2), tmp_path / "target"
+    c, target = Cluster(version=FIRST_OF_7, shards=2), tmp_path / "target"
     c.cli("backup", target)
 
     def place_of(owner: str) -> str:
@@ -27,7 +27,7 @@ def test_no_status_vouches_for_a_time_that_the_first_release_has_reported(tmp_pa
     for parcel in lost:
         parcel.unlink()
 
-    c = Cluster(version=7)
+    c = Cluster(version=FIRST_OF_7)
     c.cli("restore", target, lost_at())
     c.upgrade()
     assert c.get(last, "note")

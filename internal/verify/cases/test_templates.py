@@ -54,7 +54,6 @@ def test_a_gateway_whose_templates_were_refused_does_not_serve_them_in_an_outage
         return c.attempt("/store/items/search", {"namespace_prefix": HOME}).code
 
     until(lambda: code() == "ok")
-    c.raise_store_floor(7)
     c.cli("templates", "allow", FORMER)
     until(lambda: code() == "invalid_request")
     c.nodes[1].send_signal(signal.SIGSTOP)
@@ -84,7 +83,6 @@ def test_templates_that_change_with_the_raise_hide_no_item_in_silence() -> None:
     c = Cluster(version=6)
     store_on(c, FORMER).put(HOME, "k", {})
     c.upgrade()
-    c.raise_store_floor(7)
     promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
     assert store_on(c, FORMER).get(HOME, "k")
 
@@ -134,7 +132,6 @@ def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
     saver_with("{owner}/*").put(thread, empty_checkpoint(), {}, {})
     if version == 6:
         c.upgrade()
-        c.raise_store_floor(7)
     with pytest.raises(InvalidRequestError, match=r"lethe templates allow .* --saver"):
         saver_with(changed).get(thread)
     assert saver_with("{owner}/*").get(thread)

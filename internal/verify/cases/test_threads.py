@@ -16,7 +16,6 @@ def test_a_thread_outlasts_a_raise_beside_a_rekey_that_is_rolled_back() -> None:
     assert c.start_rekey(old, new).code == "ok"
     until(lambda: c.rekey_is("moved"))
     c.upgrade()
-    c.raise_store_floor(7)
     time.sleep(5)  # for the raise's pass over the rows
     c.admin("migrations/rollback", name="to-2", evict=True)
     until(lambda: c.rekey_is("rolled_back"))
@@ -31,7 +30,6 @@ def test_a_put_ends_no_record_outside_its_thread_and_a_doubt_can_be_mended() -> 
     note = {"owner": "ana", **name("chats/v2/note:1"), "value": 1}
     c.call("/v1/memories/put", {**note, "keep_until_erased": True, "expires_with": ["chats"]})
     c.upgrade()
-    c.raise_store_floor(7)
     c.put("ana", "notes/scratch", ttl=2, expires_with=["notes"])
     time.sleep(5)
     promise(c.get("ana", "chats/v2/note:1"), "a put into notes has ended a record of chats")
@@ -54,7 +52,6 @@ def test_a_list_finds_all_records_in_doubt_for_their_mend() -> None:
     c.put_all("ana", (record(f"chats/v2/{i}", expires_with=["chats"]) for i in range(1100)))
     c.put("ana", "chats/v2/alone")
     c.upgrade()
-    c.raise_store_floor(7)
     elsewhere = {"owner": "ana", **record("other/1", expires_with=["other"])}
     assert c.insist("/v1/memories/put", elsewhere).code == "conflict"
     assert c.get("ana", "chats/v2/0")["thread_in_doubt"]

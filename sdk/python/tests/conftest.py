@@ -1,4 +1,4 @@
-"""The tests start their own `lethe dev` and `lethe-6 dev`, from the PATH, and talk to nothing else."""
+"""The tests start their own `lethe dev`, also of `lethe-6` and `lethe-7`, from the PATH, and talk to nothing else."""
 
 import asyncio
 import contextlib
@@ -19,7 +19,7 @@ from pathlib import Path
 
 import pytest
 
-from lethe import AsyncLethe, InvalidRequestError, Lethe
+from lethe import AsyncLethe, Lethe
 
 for name in list(os.environ):
     if name.startswith(("LANGSMITH_", "LANGCHAIN_", "LANGGRAPH_", "LETHE_")):  # tracing, keys and addresses
@@ -74,44 +74,38 @@ def allow_templates(endpoint, *templates):
     subprocess.check_output(["lethe", "templates", "allow", *templates, f"--endpoint={endpoint}"])
 
 
+def for_all_tests(cluster):
+    for templates in ["{owner}"], ["memories/{owner}"], ["memories/{owner}", "{owner}"]:  # of their stores
+        allow_templates(cluster.endpoints[0], *templates)
+    for template in "{owner}/*", "{owner}", "function":  # and of their savers
+        allow_templates(cluster.endpoints[0], "--saver", template)
+    return cluster.endpoints[0]
+
+
 @pytest.fixture(scope="session")
 def endpoint(tmp_path_factory):
     with dev(tmp_path_factory.mktemp("lethe")) as cluster:
-        for templates in ["{owner}"], ["memories/{owner}"], ["memories/{owner}", "{owner}"]:  # of the tests' stores
-            allow_templates(cluster.endpoints[0], *templates)
-        for template in "{owner}/*", "{owner}", "function":  # and of their savers
-            allow_templates(cluster.endpoints[0], "--saver", template)
-        yield cluster.endpoints[0]
+        yield for_all_tests(cluster)
 
 
-def clear(client, owner):
-    """Clears an owner on either release. Release 6 knows no "close", and its erase clears."""
-    try:
-        return client.clear_owner(owner)
-    except InvalidRequestError as refusal:
-        if "close" not in str(refusal):
-            raise
-        return client.erase_owner(owner)
-
-
-def dev_of_release_6(directory):
-    return dev(directory, "--nodes=1", "--shards=1", binary="lethe-6")
+def dev_of_release_7(directory):
+    return dev(directory, "--nodes=1", "--shards=1", binary="lethe-7")
 
 
 @pytest.fixture(scope="session")
-def endpoint_of_release_6(tmp_path_factory):
-    with dev_of_release_6(tmp_path_factory.mktemp("lethe")) as cluster:
-        yield cluster.endpoints[0]
+def endpoint_of_release_7(tmp_path_factory):
+    with dev_of_release_7(tmp_path_factory.mktemp("lethe")) as cluster:
+        yield for_all_tests(cluster)
 
 
 @pytest.fixture(scope="session")
-def endpoint_at_floor_6(tmp_path_factory):
-    """Of this release, on a directory that release 6 has left. Its floors are store 6 and app 2."""
+def endpoint_at_floor_7(tmp_path_factory):
+    """Of this release, on a directory that release 7 has left. Its floors are store 7 and app 2."""
     directory = tmp_path_factory.mktemp("lethe")
-    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-6.zip") as archive:
+    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-7.zip") as archive:
         archive.extractall(directory / "node-1")
     with dev(directory, "--nodes=1", "--shards=1") as cluster:
-        yield cluster.endpoints[0]
+        yield for_all_tests(cluster)
 
 
 def migrate(endpoint, *args):

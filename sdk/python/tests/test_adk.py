@@ -160,7 +160,7 @@ async def test_a_memory_goes_with_each_session_that_it_was_taken_from(lethe, oth
     assert await adk.recall(SECRET) == []
 
 
-def test_sessions_and_memories_work_at_floor_6(endpoint_at_floor_6, owner):
+def test_sessions_and_memories_work_at_floor_7(endpoint_at_floor_7, owner):
     async def calls(adk):
         event = await adk.say(trip := await adk.create(), "I fly to Porto", state_delta={"user:name": "Ana"})
         await adk.say(trip, "I fly to Faro")
@@ -168,7 +168,7 @@ def test_sessions_and_memories_work_at_floor_6(endpoint_at_floor_6, owner):
         await adk.memory.delete_memory(**adk.user, memory_id=event.id)
         assert ((await adk.get()).state, await adk.recall("fly")) == ({"user:name": "Ana"}, ["I fly to Faro"])
 
-    with Lethe(endpoint_at_floor_6, version=2) as lethe:
+    with Lethe(endpoint_at_floor_7, version=2) as lethe:
         asyncio.run(calls(Adk(lethe, owner)))
 
 

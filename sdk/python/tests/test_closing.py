@@ -32,16 +32,6 @@ def test_an_erase_closes_until_a_reopening_and_a_clearing_does_not(lethe, owner)
     assert lethe.erase_key(owner, ["notes"], "k").found is True
 
 
-def test_at_floor_6_an_erase_says_that_it_only_cleared(connect, endpoint_at_floor_6, owner):
-    lethe = connect(endpoint_at_floor_6, version=2)
-    for erase in (lethe.erase_owner, lethe.clear_owner):
-        erased = erase(owner)
-        assert (erased.found, erased.closed) == (None, False)
-        lethe.put(owner, [], "k", 1, ttl=60)
-    with pytest.raises(NeedsFloorError):
-        lethe.reopen_owner(owner)
-
-
 @pytest.mark.parametrize("way", ["the run itself", "a pool's job", "a worker's queue", "a second graph"])
 def test_nothing_is_saved_for_an_erased_owner(endpoint, other, owner, way):
     store = LetheStore(endpoint, owner="memories/{owner}", ttl={"default_ttl": math.inf})

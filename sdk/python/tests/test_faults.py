@@ -360,9 +360,9 @@ def test_a_refusal_through_a_proxy_leaves_only_a_write_in_doubt(connect, proxy, 
     assert {write.value.__cause__.code, read.value.code} <= {refusal[1], "unavailable"}
 
 
-def test_a_refusal_without_a_proxy_keeps_its_code(connect, endpoint_at_floor_6, owner):
+def test_a_refusal_without_a_proxy_keeps_its_code(connect, endpoint_at_floor_7, owner):
     with pytest.raises(BelowFloorError):
-        connect(endpoint_at_floor_6, version=1).put(owner, [], "k", 1, ttl=60)
+        connect(endpoint_at_floor_7, version=1).put(owner, [], "k", 1, ttl=60)
 
 
 def test_a_last_attempt_gets_only_the_time_that_is_left(connect, proxy, owner):

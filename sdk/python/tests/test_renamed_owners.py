@@ -1,9 +1,9 @@
-"""A graph's run that uses both names of an owner, at store floors 5 and 6."""
+"""A graph's run that uses both names of an owner, at both store floors."""
 
 import contextlib
 
 import pytest
-from conftest import clear, dev, dev_of_release_6, rename
+from conftest import dev, dev_of_release_7, rename
 from test_runs import chain, elsewhere, keys
 
 from lethe import Lethe, StaleEpochError
@@ -14,7 +14,7 @@ def open_store(endpoint):
     return LetheStore(Lethe(endpoint, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
 
 
-@pytest.fixture(scope="module", params=[dev, dev_of_release_6])
+@pytest.fixture(scope="module", params=[dev, dev_of_release_7])
 def renaming(request, tmp_path_factory):
     """The endpoint of a cluster in which old-X and new-X are one owner."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
@@ -52,7 +52,7 @@ def test_a_run_cannot_save_under_another_name_of_an_erased_owner(store, homes, r
     first, second = homes
     nodes = [
         lambda: read(store, first),
-        lambda: clear(store.client, first[1]),
+        lambda: store.client.clear_owner(first[1]),
         lambda: again and read(store, second),
         lambda: store.put(second, "summary", {}),
     ]
@@ -73,10 +73,10 @@ def test_deletes_and_other_owners_fail_no_put(store, homes, owner):
         elsewhere(store.delete, first, "a")
         store.put(second, "summary", {})
         assert keys(store, first) == ["b", "summary"]
-        clear(store.client, first[1])
+        store.client.clear_owner(first[1])
         store.put(stranger, "unrelated", {})
 
-    clear(store.client, owner)
+    store.client.clear_owner(owner)
     chain(node, store=store).invoke({})
     assert keys(store, stranger) == ["unrelated"]
 
@@ -86,11 +86,11 @@ def test_a_rename_that_starts_during_the_run(own_cluster):
     ana, bea = ("memories", "ana"), ("memories", "bea")
     with open_store(endpoint) as store:
         store.put(ana, "a", {})
-        clear(store.client, "bea")  # so that this name's epoch would let the put through
+        store.client.clear_owner("bea")  # so that this name's epoch would let the put through
         nodes = [
             lambda: (store.search(ana), store.search(bea)),
             lambda: rename(endpoint, "one", "ana", "bea"),
-            lambda: clear(store.client, "ana"),
+            lambda: store.client.clear_owner("ana"),
             lambda: store.put(bea, "summary", {}),
         ]
         with pytest.raises(StaleEpochError):
@@ -108,7 +108,7 @@ def test_a_rename_between_the_question_and_the_put(own_cluster, proxy, erased):
         rename(endpoint, "one", "ana", "bea")
         if erased:
             with Lethe(endpoint) as other:
-                clear(other, "ana")
+                other.clear_owner("ana")
         return forward()
 
     def save():

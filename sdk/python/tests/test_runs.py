@@ -21,7 +21,7 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import clear, dev, dev_of_release_6, migrate, rename
+from conftest import dev, dev_of_release_7, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel, FakeListLLM
 from langchain_core.messages import AIMessage
@@ -42,7 +42,7 @@ from lethe._clock import elapsed
 from lethe.langgraph import LetheStore
 
 at_both_floors = pytest.mark.parametrize(
-    "store", ["endpoint", "endpoint_at_floor_6", "endpoint_of_release_6"], indirect=True
+    "store", ["endpoint", "endpoint_at_floor_7", "endpoint_of_release_7"], indirect=True
 )
 
 
@@ -131,7 +131,7 @@ def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, 
         return asyncio.run(result) if awaited else result
 
     with pytest.raises(StaleEpochError):
-        invoke(chain(*shape(read, lambda: clear(store.client, owner), save), store=store))
+        invoke(chain(*shape(read, lambda: store.client.clear_owner(owner), save), store=store))
     assert keys(store, home) == []
     invoke(chain(read, save, store=store))
     assert keys(store, home) == ["summary"]
@@ -147,7 +147,7 @@ def test_every_kind_of_read_counts(store, home, owner, read):
             "search": lambda: store.asearch(home, query="tea"),
             "list_namespaces": lambda: store.alist_namespaces(prefix=home),
         }[read]()
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         await store.aput((home[0], owner + "2"), "another owner's", {})
         with pytest.raises(StaleEpochError):
             await store.aput(home, "summary", {})
@@ -168,10 +168,10 @@ def test_a_run_that_began_before_an_erase_saves_nothing(store, home, owner, then
         store.put(home, "said", {})
 
     with pytest.raises(StaleEpochError):
-        chain(lambda: clear(store.client, owner), later, save).invoke({})
+        chain(lambda: store.client.clear_owner(owner), later, save).invoke({})
     assert store.get(home, "said") is None
     for _ in range(20):
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         chain(save).invoke({})
     assert keys(store, home) == ["said"]
 
@@ -193,8 +193,8 @@ def test_neither_a_wrong_clock_nor_a_delay_moves_a_runs_start(other, proxy, owne
     monkeypatch.setattr(time, "time", lambda: now() + skew)
     with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
         with pytest.raises(StaleEpochError):
-            run(lambda: clear(other, owner))
-        clear(other, owner)
+            run(lambda: other.clear_owner(owner))
+        other.clear_owner(owner)
         run()
         assert keys(store, (owner,)) == ["said"]
 
@@ -209,18 +209,18 @@ def test_no_delay_fails_a_run_that_follows_an_erase_by_its_own_process(other, pr
         proxy.faults = [slow] * 100
         graph = chain(lambda: store.put((owner,), "said", {}))
         for _ in range(2):  # a new leader answers its first erase late, which would hide the delay
-            clear(other, owner)
+            other.clear_owner(owner)
         graph.invoke({})
         proxy.faults = []
         with pytest.raises(StaleEpochError):
-            chain(lambda: clear(other, owner), lambda: store.put((owner,), "said", {})).invoke({})
+            chain(lambda: other.clear_owner(owner), lambda: store.put((owner,), "said", {})).invoke({})
 
 
 @pytest.mark.parametrize("awaited", [False, True])
 def test_a_run_begins_before_it_loads_its_checkpoint(store, home, owner, awaited):
     class Slow(InMemorySaver):
         def get_tuple(self, config):
-            clear(store.client, owner)
+            store.client.clear_owner(owner)
             return super().get_tuple(config)
 
     graph, config = chain(lambda: store.put(home, "said", {}), checkpointer=Slow()), {"thread_id": "1"}
@@ -240,7 +240,7 @@ BATCHES = {
 @pytest.mark.parametrize("batch", BATCHES.values(), ids=BATCHES)
 def test_an_input_that_waits_its_turn_begins_with_its_batch(store, home, owner, batch):
     save = partial(store.put, home, "said", {})
-    turns = [save, save, save, partial(clear, store.client, owner)]
+    turns = [save, save, save, partial(store.client.clear_owner, owner)]
     graph = chain(lambda: turns.pop()())
     with pytest.raises(StaleEpochError):
         batch(graph, [{}, {}], {"max_concurrency": 1})
@@ -251,7 +251,7 @@ def test_an_input_that_waits_its_turn_begins_with_its_batch(store, home, owner, 
 
 def test_whoever_takes_a_batchs_results_is_outside_it(store, home, owner):
     for _ in chain(lambda: None).batch_as_completed([{}, {}]):
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         chain(lambda: store.put(home, "back", {})).invoke({})
     assert keys(store, home) == ["back"]
 
@@ -308,7 +308,7 @@ def test_a_plain_thread_is_held_to_its_run(store, home, owner, hand_over, by_gra
     save = partial(store.put, home, "summary", {})
     work = partial(chain(lambda: save()).invoke, {}) if by_graph else save
     with pytest.raises(StaleEpochError):
-        chain(lambda: clear(store.client, owner), lambda: hand_over(work).result()).invoke({})
+        chain(lambda: store.client.clear_owner(owner), lambda: hand_over(work).result()).invoke({})
     assert keys(store, home) == []
     chain(lambda: hand_over(work).result()).invoke({})
     hand_over(work).result()
@@ -318,7 +318,7 @@ def test_a_plain_thread_is_held_to_its_run(store, home, owner, hand_over, by_gra
 def test_a_plain_thread_that_outlives_its_run_is_held_to_it(store, home, owner, hand_over):
     erased, jobs = threading.Event(), []
     chain(lambda: jobs.append(hand_over(lambda: (erased.wait(60), store.put(home, "summary", {}))))).invoke({})
-    clear(store.client, owner)
+    store.client.clear_owner(owner)
     erased.set()
     with pytest.raises(StaleEpochError):
         jobs[0].result()
@@ -327,7 +327,7 @@ def test_a_plain_thread_that_outlives_its_run_is_held_to_it(store, home, owner, 
 def test_a_thread_that_takes_its_runs_text_from_a_queue_is_held_to_it(store, home, owner):
     texts, jobs = queue.Queue(), []
     chain(lambda: jobs.append(in_a_thread(lambda: store.put(home, "summary", texts.get(timeout=60))))).invoke({})
-    clear(store.client, owner)
+    store.client.clear_owner(owner)
     texts.put({})
     with pytest.raises(StaleEpochError):
         jobs[0].result()
@@ -362,7 +362,7 @@ def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, ho
 
     with ThreadPoolExecutor(1) as pool:
         chain(lambda: store.search(home), start_workers).invoke({})
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         back.set()
         workers[1].result()
         pool.submit(store.put, home, "pool", {}).result()
@@ -376,7 +376,7 @@ def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, ho
 def test_a_young_worker_that_a_run_has_started_saves_for_a_user_who_comes_back(store, home, owner):
     waiting, workers = queue.Queue(), []
     chain(lambda: workers.append(in_a_thread(lambda: store.put(home, waiting.get(timeout=60), {})))).invoke({})
-    clear(store.client, owner)
+    store.client.clear_owner(owner)
     chain(lambda: waiting.put("new")).invoke({})
     workers[0].result()
 
@@ -385,7 +385,7 @@ def test_a_jobs_callback_is_held_to_its_run(store, home, owner):
     erased = threading.Event()
     with ThreadPoolExecutor() as pool:
         chain(lambda: pool.submit(erased.wait, 60).add_done_callback(lambda _: store.put(home, "late", {}))).invoke({})
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         erased.set()
     assert keys(store, home) == []
 
@@ -400,13 +400,13 @@ def test_a_callbacks_graph_is_held_to_its_run_but_not_the_next_callers(store, ho
 
     with ThreadPoolExecutor(1) as pool:
         chain(lambda: pool.submit(erased.wait, 60).add_done_callback(fn=done)).invoke({})
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         erased.set()
         next_job.get(timeout=60).result()
     assert keys(store, home) == ["next"]
 
 
-@pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_6"], indirect=True)
+@pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_7"], indirect=True)
 def test_a_run_puts_back_only_an_item_that_it_has_deleted_itself(store, home):
     read, delete, put = (
         partial(store.get, home, "a"),
@@ -439,7 +439,7 @@ def test_a_task_that_outlives_its_run_is_held_to_it(store, home, owner):
             tasks.append(asyncio.create_task(summarize()))
 
         await chain(node, store=store).ainvoke({})
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         erased.set()
         await tasks[0]
 
@@ -451,7 +451,7 @@ def test_the_functional_api(store, home, owner):
     @entrypoint(store=store)
     def flow(_):
         task(lambda: get_store().search(home), name="read")().result()
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         task(lambda: get_store().put(home, "summary", {}), name="save")().result()
 
     with pytest.raises(StaleEpochError):
@@ -460,7 +460,7 @@ def test_the_functional_api(store, home, owner):
 
 @pytest.mark.parametrize("callbacks", MANAGERS.values(), ids=MANAGERS)
 def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
-    erases = [lambda _: None, partial(clear, store.client)]
+    erases = [lambda _: None, store.client.clear_owner]
     nodes = [lambda: store.search(home), lambda: erases.pop()(owner), lambda: store.put(home, "summary", {})]
     graph = chain(*nodes, store=store, checkpointer=InMemorySaver())
     config = {"configurable": {"thread_id": "1"}, "callbacks": callbacks}
@@ -470,22 +470,22 @@ def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
     assert keys(store, home) == ["summary"]
 
 
-def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_6, owner):
+def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_7, owner):
     home = "memories", owner
     first, second, abroad = (
         LetheStore(Lethe(url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
-        for url in (endpoint, endpoint, endpoint_of_release_6)
+        for url in (endpoint, endpoint, endpoint_of_release_7)
     )
 
     def node():
         first.search(home)
-        clear(first.client, owner)
+        first.client.clear_owner(owner)
         abroad.put(home, "summary", {})
         with pytest.raises(StaleEpochError):
             second.put(home, "summary", {})
 
     with first, second, abroad:
-        clear(abroad.client, owner)
+        abroad.client.clear_owner(owner)
         chain(node).invoke({})
         assert (keys(first, home), keys(abroad, home)) == ([], ["summary"])
 
@@ -507,7 +507,7 @@ class Extractor(BaseChatModel):
 
 
 def test_each_of_langmems_background_jobs_is_a_run(store, owner):
-    model = Extractor(meanwhile=[lambda: clear(store.client, owner)])
+    model = Extractor(meanwhile=[lambda: store.client.clear_owner(owner)])
     manager = create_memory_store_manager(model, namespace=("memories", "{user}"), store=store)
     talk, config = {"messages": [{"role": "user", "content": "I like tea"}]}, {"configurable": {"user": owner}}
     with ReflectionExecutor(manager, store=store) as executor:
@@ -519,7 +519,7 @@ def test_each_of_langmems_background_jobs_is_a_run(store, owner):
 @pytest.mark.parametrize("awaited", [False, True])
 @pytest.mark.parametrize("outer", [lambda m: m, lambda m: RunnableBranch((bool, m), m)], ids=["alone", "in a branch"])
 def test_a_call_of_langmems_manager_is_a_run(store, owner, outer, awaited):
-    model = Extractor(meanwhile=[lambda: clear(store.client, owner)])
+    model = Extractor(meanwhile=[lambda: store.client.clear_owner(owner)])
     manager = outer(create_memory_store_manager(model, namespace=("memories", owner), store=store))
     talk = {"messages": [{"role": "user", "content": "I like tea"}]}
     for saved in range(2):  # the first call meets the erase
@@ -533,7 +533,7 @@ def test_a_retriever_is_a_run(store, home, owner, awaited):
     class Summarizer(BaseRetriever):
         def _get_relevant_documents(self, query):
             store.search(home)
-            clear(store.client, owner)
+            store.client.clear_owner(owner)
             store.put(home, "summary", {})
             return []
 
@@ -586,7 +586,7 @@ CALLS = {
 
 def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner):
     for _ in Untraced(chain(lambda: store.search(home))).stream({}):
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         store.put(home, "back", {})
     assert keys(store, home) == ["back"]
 
@@ -606,7 +606,7 @@ def test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run(store, home, ow
 
     read, save = lambda: store.search(home), lambda: store.put(home, "summary", {})
     with pytest.raises(StaleEpochError):
-        call(read, lambda: clear(store.client, owner), save)
+        call(read, lambda: store.client.clear_owner(owner), save)
     assert keys(store, home) == []
     call(read, save)
     assert keys(store, home) == ["summary"]
@@ -621,7 +621,7 @@ def test_each_job_of_a_worker_that_a_programs_own_runnable_starts_is_a_run(store
 
         async def work(self):
             await save.ainvoke({})
-            clear(store.client, owner)
+            store.client.clear_owner(owner)
             await save.ainvoke({})
 
     async def main():
@@ -691,7 +691,7 @@ def test_a_job_is_held_to_the_run_that_submitted_it(store, home, owner, config):
     with ReflectionExecutor(job(lambda: store.put(home, "summary", {})), store=store) as executor:
         read, save = lambda: store.search(home), lambda: executor.submit({}, config).result()
         with pytest.raises(StaleEpochError):
-            chain(read, lambda: clear(store.client, owner), save).invoke({})
+            chain(read, lambda: store.client.clear_owner(owner), save).invoke({})
         chain(read, save).invoke({})
     assert keys(store, home) == ["summary"]
 
@@ -701,7 +701,7 @@ def test_jobs_that_share_a_config_do_not_share_a_run(store, home, owner):
 
     def summarize():
         store.search(home)
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         elsewhere(second.submit, {}, config).result()
         store.put(home, "summary", {})
 
@@ -725,7 +725,7 @@ def test_the_store_works_in_a_jobs_callback(store, home):
 @pytest.mark.parametrize("awaited", [False, True])
 def test_a_batch_of_a_sequence_is_a_run_also_for_steps_that_get_no_config(store, home, owner, awaited):
     read = RunnablePassthrough(lambda _: store.search(home))
-    erase = RunnablePassthrough(lambda _: clear(store.client, owner))
+    erase = RunnablePassthrough(lambda _: store.client.clear_owner(owner))
     save = RunnablePassthrough(lambda _: store.put(home, "summary", {}))
 
     def batch(steps):
@@ -773,7 +773,7 @@ def test_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(endpoint, 
 
 def test_runs_side_by_side_fail_only_if_they_read_before_the_erase(store, home, owner):
     count = 8
-    all_have_read = threading.Barrier(count, action=lambda: clear(store.client, owner), timeout=60)
+    all_have_read = threading.Barrier(count, action=lambda: store.client.clear_owner(owner), timeout=60)
 
     def run(name, between):
         nodes = [lambda: store.search(home), between, lambda: store.put(home, name, {})]
@@ -943,7 +943,7 @@ def test_each_hit_of_an_item_counts_though_the_run_has_got_it_before(store, home
         chain(node).invoke({})
 
 
-@pytest.mark.parametrize("cluster", [dev, dev_of_release_6])
+@pytest.mark.parametrize("cluster", [dev, dev_of_release_7])
 def test_a_run_is_held_to_what_a_name_meant_when_it_read(tmp_path, cluster):
     def node():
         store.get(("ana", "new"), "fact")
@@ -1084,7 +1084,7 @@ def test_a_search_of_derived_items_in_a_run_is_one_request(watched, proxy, owner
     assert sum("Lethe-Valid-For-Ms" not in headers for headers, _ in proxy.seen) == 1  # others follow a lapse
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_of_release_6"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_of_release_7"])
 def test_a_guarded_put_outlasts_a_lost_reply(proxy, owner, cluster, request):
     proxy.target = request.getfixturevalue(cluster).removeprefix("http://")
 
@@ -1101,7 +1101,7 @@ def one_node(directory):
     return dev(directory, "--nodes=1")
 
 
-@pytest.fixture(scope="module", params=[one_node, dev_of_release_6], ids=["7", "6"])
+@pytest.fixture(scope="module", params=[one_node, dev_of_release_7], ids=["8", "7"])
 def moving(request, tmp_path_factory):
     """Gives a store to which the namespaces "old" and "new" are one."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
@@ -1300,7 +1300,7 @@ def test_a_config_can_be_pickled_and_its_copy_keeps_the_run(store, home, owner):
     def node(_, config):
         assert pickle.loads(pickle.dumps(config)).keys() == config.keys()
         store.search(home)
-        clear(store.client, owner)
+        store.client.clear_owner(owner)
         elsewhere(RunnableLambda(lambda _: store.put(home, "summary", {})).invoke, {}, copy.deepcopy(config))
 
     with pytest.raises(StaleEpochError):
@@ -1349,7 +1349,7 @@ def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster
                     os.kill(victims[life], signal.SIGKILL)
                 assert {item.value["life"] for item in store.search(("ana",), limit=1000)} == {life}
                 erases.begun += 1
-                clear(store.client, "ana")
+                store.client.clear_owner("ana")
                 erases.ended += 1
         finally:
             done.set()

@@ -209,10 +209,10 @@ def test_a_runs_own_delete_does_not_hide_one_just_before_it(proxy, endpoint, own
         assert kept(saver, owner) == []
 
 
-def test_at_floor_6_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_6, owner, trip):
-    with saver_on(Lethe(endpoint_at_floor_6, version=2)) as saver:
+def test_at_floor_7_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_7, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_7, version=2)) as saver:
         with contextlib.suppress(StaleEpochError):
-            start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_6, owner, "trip"))
+            start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_7, owner, "trip"))
         assert kept(saver, owner) == []
 
 

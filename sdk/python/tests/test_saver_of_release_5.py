@@ -90,10 +90,11 @@ def with_package_of(commit, folder):
     return os.environ | {"PYTHONPATH": str(folder / "sdk/python/src")}
 
 
-def found_at_floor_6(directory):
-    """Only such a cluster serves the released packages."""
-    with dev(directory, *ONE_NODE, binary="lethe-6"):
-        return directory
+def at_floor(floor, directory, binary):
+    """Starts a binary on what a release has founded."""
+    with dev(directory, *ONE_NODE, binary=f"lethe-{floor}"):
+        pass
+    return dev(directory, *ONE_NODE, binary=binary)
 
 
 def raise_floor(endpoint):
@@ -102,13 +103,12 @@ def raise_floor(endpoint):
 
 
 @contextlib.contextmanager
-def stored_by(release, directory):
-    """Gives today's saver, on what a released one has stored before the raise to floor 7."""
-    with dev(found_at_floor_6(directory), *ONE_NODE) as cluster:
+def stored_by(release, directory, binary="lethe-6"):
+    """Gives today's saver, on what a released one has stored before the upgrade."""
+    with dev(directory, *ONE_NODE, binary=binary) as cluster:
         subprocess.run([sys.executable, __file__, cluster.endpoints[0], "store"], env=release, check=True)
-        raise_floor(cluster.endpoints[0])
-        with saver_on(cluster.endpoints[0], scan_owners=1) as saver:
-            yield saver
+    with dev(directory, *ONE_NODE) as cluster, saver_on(cluster.endpoints[0], scan_owners=1) as saver:
+        yield saver
 
 
 @pytest.fixture(scope="module")
@@ -187,7 +187,8 @@ def test_a_retry_after_its_prune_does_not_empty_a_subgraph(saver):
 
 @pytest.fixture
 def at_floor_6(tmp_path):
-    with dev(found_at_floor_6(tmp_path), *ONE_NODE) as cluster:
+    """On the rolling way up from version 6, today's package may meet that floor."""
+    with at_floor(6, tmp_path, "lethe-7") as cluster:
         yield cluster.endpoints[0]
 
 
@@ -363,23 +364,13 @@ def test_its_delta_channel_cannot_lose_one_of_two_parallel_writes(both, at_floor
     assert texts(graph.get_state(on("ana/trip")).values) == texts(whole)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="floor 6 allows the erase, and nothing counts the writes")
-def test_at_floor_6_its_delta_channel_loses_no_parallel_write_in_silence(both):
-    saver, start = both
-    graph, last = last_delta(saver, start, writers=2)
-    whole = graph.get_state(on("ana/trip")).values
-    with contextlib.suppress(InvalidRequestError, NotFoundError):
-        saver.client.erase_key("ana", last.namespace, last.key)
-        assert texts(graph.get_state(on("ana/trip")).values) == texts(whole)
-
-
 @pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it looks just like a thread that has lost its heads")
 def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, release):
     def first_run(_, url):
         subprocess.run([sys.executable, __file__, url, tell_a_secret.__name__], env=release, check=True)
 
-    found_at_floor_6(tmp_path / "old")
-    with restored(tmp_path, first_run, go_on_and_delete_the_first_run, flags=()) as saver:
+    old = at_floor(6, tmp_path / "old", "lethe-7")
+    with restored(tmp_path, first_run, go_on_and_delete_the_first_run, flags=(), old=old) as saver:
         assert saver.get_tuple(on("ana/trip")) is None
 
 

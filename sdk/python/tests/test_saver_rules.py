@@ -323,7 +323,7 @@ def lost_now():
 
 def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
     one = "--nodes=1", "--shards=1"
-    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=1) as saver:
+    with old or dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=1) as saver:
         graph, threads = chat().compile(checkpointer=saver), ["ana/pruned", "ana/run", "ana/deleted"]
         for thread in threads:
             graph.invoke(say("kept"), on(thread))
@@ -407,7 +407,7 @@ def delete_while_a_run_waits(saver, owner, trip, delete):
     assert texts(graph.invoke(say("anew"), trip))[0] == "anew"
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_6"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_7"])
 def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(request, cluster, owner, trip):
     endpoint, outside_the_run = request.getfixturevalue(cluster), contextvars.Context().run
     with saver_on(Lethe(endpoint, version=2)) as saver, saver_on(Lethe(endpoint, version=2)) as other:
@@ -428,7 +428,7 @@ def delete_unnoticed(endpoint, owner, name):
     urllib.request.urlopen(request).close()
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_6", "endpoint_of_release_6"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_7", "endpoint_of_release_7"])
 def test_deletes_before_a_run_or_of_other_threads_do_not_fail_it(request, cluster, owner, trip):
     delete = partial(delete_unnoticed, endpoint := request.getfixturevalue(cluster), owner)
     with saver_on(Lethe(endpoint, version=2)) as saver:
@@ -438,9 +438,9 @@ def test_deletes_before_a_run_or_of_other_threads_do_not_fail_it(request, cluste
             assert texts(graph.invoke(say(turn), trip))[0] == turn
 
 
-def test_at_floor_6_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_floor_6, owner, trip):
-    with saver_on(Lethe(endpoint_at_floor_6, version=2)) as saver:
-        delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_6, owner, "trip"))
+def test_at_floor_7_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_floor_7, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_7, version=2)) as saver:
+        delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_7, owner, "trip"))
 
 
 def test_a_slow_look_for_deletes_hands_on_no_lapsed_state(saver, slow, proxy, endpoint, owner, trip):
@@ -726,7 +726,7 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
 
 
 @contextlib.contextmanager
-def restored(tmp_path, before_backup, after_backup, flags=("--no-increments",)):
+def restored(tmp_path, before_backup, after_backup, flags=("--no-increments",), old=None):
     """Each takes a saver and its endpoint. It gives a saver on the restored cluster."""
     one = "--nodes=1", "--shards=1"
     with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:

@@ -72,20 +72,3 @@ def test_a_known_list_needs_no_control_group(own_cluster):
     finally:
         for pid in nodes:
             os.kill(pid, signal.SIGCONT)
-
-
-@pytest.mark.parametrize("cluster", ["endpoint_of_release_6", "endpoint_at_floor_6"])
-def test_nothing_is_checked_below_floor_7(request, cluster, owner):
-    with Lethe(request.getfixturevalue(cluster), version=2) as client:
-        store_on(client, "memories/{owner}").put(("memories", owner), "k", {})
-        store_on(client, "{owner}").put((owner,), "k", {})
-
-
-def test_a_store_that_began_below_floor_7_checks_later(proxy, endpoint_at_floor_6, owner, monkeypatch):
-    monkeypatch.setattr(_registry, "_ASK_AGAIN_AFTER", 0)
-    raised, proxy.target = proxy.target, endpoint_at_floor_6.removeprefix("http://")
-    with store_on(Lethe(proxy.url, version=2), "memories/{any}/{any}/{owner}") as store:
-        store.batch([])
-        proxy.target = raised
-        with pytest.raises(InvalidRequestError, match="lethe templates"):
-            store.batch([])

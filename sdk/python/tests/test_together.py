@@ -29,7 +29,7 @@ def _saved(other, owner):
     other.batch(owner, [Put([], key, key, ttl=60) for key in "ab"])
 
 
-@pytest.mark.parametrize("gateway", ["endpoint", "endpoint_of_release_6"])
+@pytest.mark.parametrize("gateway", ["endpoint", "endpoint_of_release_7"])
 def test_each_gets_its_own_result_from_one_request(request, gateway, proxy, owner):
     proxy.target = (url := request.getfixturevalue(gateway)).removeprefix("http://")
     at_once(AsyncLethe(url), lambda client: client.batch(owner, [Put([], key, key, ttl=60) for key in "ab"]))

@@ -425,8 +425,8 @@ def test_a_handle_is_guarded_through_re_keys(own_cluster):
         refused(ana.thread("trip").append, "Still here, you said")
 
 
-def test_a_handle_is_guarded_at_store_floor_6(endpoint_at_floor_6, owner):
-    with Lethe(endpoint_at_floor_6, version=2) as lethe:
+def test_a_handle_is_guarded_at_store_floor_7(endpoint_at_floor_7, owner):
+    with Lethe(endpoint_at_floor_7, version=2) as lethe:
         trip = lethe.user(owner, ttl=600).thread("trip")
         trip.append("a", "b")
         lethe.erase_key(owner, FACTS, "unread")

@@ -1,4 +1,4 @@
-// The tests start their own `lethe dev` and `lethe-6 dev`, from the PATH, and talk to nothing else.
+// The tests start their own `lethe dev` and `lethe-7 dev`, from the PATH, and talk to nothing else.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -42,17 +42,7 @@ export const allowTemplates = (endpoint, ...templates) =>
 export const allowSavers = (endpoint, ...templates) =>
   templates.forEach((template) => allowTemplates(endpoint, "--saver", template));
 
-export const devOfRelease6 = (after) => devOf("lethe-6", after, "--nodes=1", "--shards=1");
-
-/** Clears an owner on either release. Release 6 knows no "close", and its erase clears. */
-export async function clear(lethe, request) {
-  try {
-    return await lethe.clearOwner(request);
-  } catch (error) {
-    if (error.code !== "invalid_request" || !error.message.includes("close")) throw error;
-    return lethe.eraseOwner(request);
-  }
-}
+export const devOfRelease7 = (after) => devOf("lethe-7", after, "--nodes=1", "--shards=1");
 
 async function devOf(binary, after, ...flags) {
   const directory = await mkdtemp(join(tmpdir(), "lethe-"));

@@ -1,6 +1,6 @@
 // What counts as a run, and a few whole graphs beside erases. The guard's own stories are among the shard's tests.
 
-import { clear, dev, devOfRelease6, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devOfRelease7, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -79,7 +79,7 @@ async function expire(lethe, name) {
 
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
 
-const clusters = { 6: await devOfRelease6(after), 7: await dev(after) };
+const clusters = { 7: await devOfRelease7(after), 8: await dev(after) };
 
 for (const { endpoint } of Object.values(clusters)) await rename(endpoint, "old-{id}", "new-{id}");
 
@@ -95,7 +95,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       owner,
       home,
       read: (given) => given.search(home),
-      erase: () => clear(lethe, { owner }),
+      erase: () => lethe.clearOwner({ owner }),
       save: (given) => given.put(home, "summary", {}),
       holds: async (...want) => assert.deepEqual(keys(await store.search(home, { limit: 100 })).sort(), want),
     };
@@ -290,8 +290,8 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
 
   test(`floor ${floor}: the guard does not follow a run to another cluster`, async () => {
     const { owner, home, read, erase, save } = await newUser();
-    const abroad = storeOn(new Lethe({ endpoint: clusters[13 - floor].endpoint, version: 2 }));
-    await clear(abroad.client, { owner });
+    const abroad = storeOn(new Lethe({ endpoint: clusters[15 - floor].endpoint, version: 2 }));
+    await abroad.client.clearOwner({ owner });
     await chain([read, erase, () => save(abroad)], { store }).invoke({});
     assert.deepEqual(keys(await abroad.search(home)), ["summary"]);
   });
@@ -484,9 +484,9 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a run knows a derived item under its other name`, async (t) => {
-    const { endpoint } = await (floor === "7"
+    const { endpoint } = await (floor === "8"
       ? dev((end) => t.after(end), "--nodes=1")
-      : devOfRelease6((end) => t.after(end)));
+      : devOfRelease7((end) => t.after(end)));
     const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
     await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
     const moving = storeOn(endpoint);
@@ -564,11 +564,11 @@ test("a run is held to a rename that starts during it", async (t) => {
   const lethe = new Lethe({ endpoint });
   const [store, ana, bea] = [storeOn(lethe), ["memories", "ana"], ["memories", "bea"]];
   await store.put(ana, "a", {});
-  await clear(lethe, { owner: "bea" }); // so that this name's epoch would let the put through
+  await lethe.clearOwner({ owner: "bea" }); // so that this name's epoch would let the put through
   const nodes = [
     (given) => Promise.all([given.search(ana), given.search(bea)]),
     () => rename(endpoint, "ana", "bea"),
-    () => clear(lethe, { owner: "ana" }),
+    () => lethe.clearOwner({ owner: "ana" }),
     (given) => given.put(bea, "summary", {}),
   ];
   await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
@@ -604,7 +604,7 @@ for (const [items, namespaces] of [
   [1100, 1100],
 ]) {
   test(`a run cannot save after an erase of a namespace that it read: ${items} items in ${namespaces}`, async () => {
-    const lethe = new Lethe({ endpoint: clusters[7].endpoint, version: 2 });
+    const lethe = new Lethe({ endpoint: clusters[8].endpoint, version: 2 });
     const store = storeOn(lethe);
     for (const erased of ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"]) {
       const [owner, refused] = [newOwner(), !erased.endsWith("unread")];
@@ -627,11 +627,11 @@ for (const [items, namespaces] of [
 }
 
 test("a run that began before an erase saves nothing", async () => {
-  const store = storeOn(new Lethe({ endpoint: clusters[7].endpoint, version: 2 }));
+  const store = storeOn(new Lethe({ endpoint: clusters[8].endpoint, version: 2 }));
   for (const reads of [false, true]) {
     const owner = newOwner();
     const home = ["memories", owner];
-    const [erase, save] = [() => clear(store.client, { owner }), (given) => given.put(home, "said", {})];
+    const [erase, save] = [() => store.client.clearOwner({ owner }), (given) => given.put(home, "said", {})];
     const later = (given) => reads && given.search(home);
     await assert.rejects(chain([erase, later, save], { store }).invoke({}), StaleEpochError);
     assert.deepEqual(await store.search(home), []);
@@ -648,8 +648,8 @@ test("no delay moves a run's start", async (t) => {
   const slowReply = (forward) => forward().then((reply) => sleep(300, reply));
   for (const delay of [slowRequest, slowReply]) {
     const [owner, faults] = [newOwner(), []];
-    const store = storeOn((await proxy(t, clusters[7].endpoint, faults)).url);
-    const erase = () => clear(store.client, { owner });
+    const store = storeOn((await proxy(t, clusters[8].endpoint, faults)).url);
+    const erase = () => store.client.clearOwner({ owner });
     const save = (given) => (faults.push(delay, delay), given.put(["memories", owner], "said", {}));
     await assert.rejects(chain([erase, save], { store }).invoke({}), StaleEpochError);
     await erase();
@@ -659,15 +659,15 @@ test("no delay moves a run's start", async (t) => {
 
 test("no delay fails a run that follows an erase by its own process", async (t) => {
   const [owner, faults] = [newOwner(), []];
-  const store = storeOn((await proxy(t, clusters[7].endpoint, faults)).url);
-  await clear(store.client, { owner });
+  const store = storeOn((await proxy(t, clusters[8].endpoint, faults)).url);
+  await store.client.clearOwner({ owner });
   faults.push(...Array(100).fill((forward) => forward().then((reply) => sleep(300, reply))));
   await chain([(given) => given.put(["memories", owner], "said", {})], { store }).invoke({});
 });
 
 test("a run begins before it loads its checkpoint, or has its turn in a batch", async () => {
-  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[7].endpoint, version: 2 })), newOwner()];
-  const [erase, save] = [() => clear(store.client, { owner }), () => store.put(["memories", owner], "said", {})];
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[8].endpoint, version: 2 })), newOwner()];
+  const [erase, save] = [() => store.client.clearOwner({ owner }), () => store.put(["memories", owner], "said", {})];
   class Slow extends MemorySaver {
     getTuple = (config) => erase().then(() => super.getTuple(config));
   }
@@ -717,7 +717,7 @@ test("a run is held to what a name meant when it read", async (t) => {
 });
 
 test("only a run that has not read the owner pays a read", async (t) => {
-  const { url, seen } = await proxy(t, clusters[7].endpoint);
+  const { url, seen } = await proxy(t, clusters[8].endpoint);
   const [store, home, shared] = [storeOn(url), ["memories", newOwner()], ["memories", newOwner()]];
   async function requests(...homes) {
     const before = seen.length;
@@ -730,10 +730,10 @@ test("only a run that has not read the owner pays a read", async (t) => {
 
 test("a sequence of the CommonJS build is one run", async () => {
   const { RunnableLambda, RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
-  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[7].endpoint, version: 2 })), newOwner()];
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[8].endpoint, version: 2 })), newOwner()];
   const steps = [
     () => store.search(["memories", owner]),
-    () => clear(store.client, { owner }),
+    () => store.client.clearOwner({ owner }),
     () => store.put(["memories", owner], "summary", {}),
   ];
   await assert.rejects(RunnableSequence.from(steps).invoke({}), StaleEpochError);
@@ -756,12 +756,12 @@ const agentBuilds = { ES: langchain, CommonJS: createRequire(import.meta.url)("l
 for (const [build, { createAgent, createMiddleware, FakeToolCallingModel }] of Object.entries(agentBuilds))
   for (const [name, call] of Object.entries(agentCalls))
     test(`an agent's run begins at its ${name}, before it reads its checkpoint, in the ${build} build`, async () => {
-      const lethe = new Lethe({ endpoint: clusters[7].endpoint, version: 2 });
+      const lethe = new Lethe({ endpoint: clusters[8].endpoint, version: 2 });
       const [store, owner, refusals] = [storeOn(lethe), newOwner(), []];
       let erase;
       class ErasingSaver extends MemorySaver {
         async getTuple(config) {
-          await (erase ??= clear(lethe, { owner }).then(() => sleep(300)));
+          await (erase ??= lethe.clearOwner({ owner }).then(() => sleep(300)));
           return super.getTuple(config);
         }
       }
@@ -788,7 +788,7 @@ const historyCalls = {
 };
 for (const [name, call] of Object.entries(historyCalls))
   test(`a run begins at its ${name}, before its message history is fetched`, async () => {
-    const lethe = new Lethe({ endpoint: clusters[7].endpoint, version: 2 });
+    const lethe = new Lethe({ endpoint: clusters[8].endpoint, version: 2 });
     const [store, owner, refusals] = [storeOn(lethe), newOwner(), []];
     let erase;
     const runnable = new RunnableWithMessageHistory({
@@ -799,7 +799,7 @@ for (const [name, call] of Object.entries(historyCalls))
       inputMessagesKey: "said",
       historyMessagesKey: "history",
       async getMessageHistory() {
-        await (erase ??= clear(lethe, { owner }));
+        await (erase ??= lethe.clearOwner({ owner }));
         return new InMemoryChatMessageHistory();
       },
     });
@@ -810,7 +810,7 @@ for (const [name, call] of Object.entries(historyCalls))
   });
 
 test("an untraced runnable saves nothing for an erased owner", async () => {
-  const lethe = new Lethe({ endpoint: clusters[7].endpoint, version: 2 });
+  const lethe = new Lethe({ endpoint: clusters[8].endpoint, version: 2 });
   const [store, owner] = [storeOn(lethe), newOwner()];
   const home = ["memories", owner];
   const steps = [() => store.search(home), () => lethe.eraseOwner({ owner }), () => store.put(home, "summary", {})];

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Lethe } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
-import { allowTemplates, dev, devOfRelease6, proxy } from "./harness.js";
+import { allowTemplates, dev, proxy } from "./harness.js";
 
 const { endpoint } = await dev(after);
 const storeOn = (client, ...owner) => new LetheStore({ client, owner, ttl: { defaultTtl: 5 } });
@@ -26,10 +26,4 @@ test("a client checks a list once", async (t) => {
   const client = new Lethe(url);
   for (let i = 0; i < 3; i++) await storeOn(client, "notes/{owner}").get(["notes", "ana"], "k");
   assert.equal(checks.length, 1);
-});
-
-test("release 6 checks nothing", async (t) => {
-  const old = await devOfRelease6((end) => t.after(end));
-  await storeOn(old.endpoint, "memories/{owner}").put(["memories", "ana"], "k", {});
-  await storeOn(old.endpoint, "{owner}").put(["ana"], "k", {});
 });

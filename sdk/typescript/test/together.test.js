@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { Lethe } from "@lanternway/lethe";
-import { dev, devOfRelease6, keys, newOwner, proxy } from "./harness.js";
+import { dev, devOfRelease7, keys, newOwner, proxy } from "./harness.js";
 
 const { endpoint } = await dev(after);
 const long = { validForMs: 750 };
@@ -25,8 +25,8 @@ async function behindProxy(t, faults, { gateway = endpoint, timeoutMs } = {}) {
   return { owner, lethe, get, told, both: () => Promise.all([told("a"), told("b")]), sizes };
 }
 
-test("each gets its own result from one request, also of a gateway of release 6", async (t) => {
-  for (const gateway of [endpoint, (await devOfRelease6((stop) => t.after(stop))).endpoint]) {
+test("each gets its own result from one request, also of a gateway of release 7", async (t) => {
+  for (const gateway of [endpoint, (await devOfRelease7((stop) => t.after(stop))).endpoint]) {
     const { owner, lethe, told, sizes } = await behindProxy(t, [], { gateway });
     const later = Promise.resolve("b").then(told);
     const [a, page, none, b] = await Promise.all([told("a"), lethe.list({ owner }, long), told("none"), later]);

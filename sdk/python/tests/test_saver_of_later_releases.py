@@ -1,36 +1,22 @@
-"""Today's saver beside the packages and gateways of store version 6."""
+"""Today's saver after the packages of store versions 6 and 7, and beside the latter."""
 
 import subprocess
 import sys
 
 import pytest
-from conftest import dev
 from langgraph.types import Command
 from test_saver import CHANNELS, any_channel, chat, on, saver_on, say, texts
-from test_saver_of_release_5 import (
-    LARGE,
-    ONE_NODE,
-    asking,
-    found_at_floor_6,
-    stored_by,
-    with_package_of,
-    with_two_deltas,
-)
+from test_saver_of_release_5 import LARGE, asking, at_floor, stored_by, with_package_of, with_two_deltas
 from test_saver_rules import by, holds
 
-from lethe import EraseKey, InvalidRequestError, NeedsFloorError
-
-RELEASE = "390c69e1"
+from lethe import EraseKey, InvalidRequestError
 
 
-@pytest.fixture(scope="module")
-def release(tmp_path_factory):
-    return with_package_of(RELEASE, tmp_path_factory.mktemp("release"))
-
-
-@pytest.fixture(scope="module")
-def upgraded(tmp_path_factory, release):
-    with stored_by(release, tmp_path_factory.mktemp("lethe")) as saver:
+@pytest.fixture(scope="module", params=[("390c69e1", "lethe-6"), ("8f6e57b7", "lethe-7")], ids=["6", "7"])
+def upgraded(request, tmp_path_factory):
+    commit, binary = request.param
+    release = with_package_of(commit, tmp_path_factory.mktemp("release"))
+    with stored_by(release, tmp_path_factory.mktemp("lethe"), binary) as saver:
         yield saver
 
 
@@ -66,23 +52,24 @@ def take_turns(saver, first):
             assert said == [str(each) for each in range(turn + 1)]
 
 
-def test_it_takes_turns_with_todays_saver_in_one_thread(release, tmp_path):
-    with dev(found_at_floor_6(tmp_path), *ONE_NODE) as cluster, saver_on(url := cluster.endpoints[0]) as saver:
+@pytest.mark.parametrize("commit", ["8f6e57b7", "623c70bf"])
+def test_it_takes_turns_with_todays_saver_in_one_thread(commit, tmp_path):
+    release = with_package_of(commit, tmp_path)
+    with at_floor(7, tmp_path / "lethe", "lethe") as cluster, saver_on(url := cluster.endpoints[0]) as saver:
         take_turns(saver, 0)
         subprocess.run([sys.executable, __file__, url, "10"], env=release, check=True)
         take_turns(saver, 20)
 
 
-def test_its_gateway_deletes_runs_but_does_not_prune(endpoint_of_release_6, owner):
-    with saver_on(endpoint_of_release_6, scan_owners=1000) as saver:
+def test_its_gateway_prunes_and_deletes_runs(endpoint_of_release_7, owner):
+    with saver_on(endpoint_of_release_7, scan_owners=1000) as saver:
         chat().compile(checkpointer=saver).invoke(say("secret"), by(owner, f"{owner}/trip"))
-        with pytest.raises(NeedsFloorError):
-            saver.prune([f"{owner}/trip"])
+        saver.prune([f"{owner}/trip"])
         saver.delete_for_runs([owner])
         assert not holds(saver.client, owner, "secret")
 
 
-def test_from_floor_7_an_erase_of_a_part_must_say_so(saver, lethe, owner):
+def test_an_erase_of_a_part_must_say_so(saver, lethe, owner):
     chat().compile(checkpointer=saver).invoke(say("hi"), on(f"{owner}/trip"))
     first, *rest = lethe.all(owner)
     for erase in (
