@@ -146,9 +146,6 @@ func (c *Client) Floor(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
 // Raises lists the raises of both floors, oldest first.
 func (c *Client) Raises(ctx context.Context) ([]PastRaise, error) {
 	reply, err := c.control(ctx, wire.Call{Verb: wire.ListProofs, Brief: true})
-	for i := range reply.Proofs { // from a leader of store version 6
-		reply.Raises = append(reply.Raises, reply.Proofs[i].Brief())
-	}
 	return reply.Raises, err
 }
 

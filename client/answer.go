@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
@@ -47,15 +46,10 @@ func (a answer) search() (SearchResult, error) {
 	return SearchResult{memories, a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era}, err
 }
 
-func (a answer) namespaces(limit int) (NamespacesResult, error) {
+func (a answer) namespaces() (NamespacesResult, error) {
 	namespaces := make([][]string, 0, a.Records.Len())
-	cursor := a.Cursor // or, below store floor 6, the last namespace of a full page
-	err := a.Records.Each(func(r memory.Record) {
-		if namespaces = append(namespaces, r.Namespace.Labels()); len(namespaces) == limit && len(cursor) == 0 {
-			cursor = codec.Append(nil, new(r.Namespace))
-		}
-	})
-	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era, a.ConfirmsEarlierPages()}, err
+	err := a.Records.Each(func(r memory.Record) { namespaces = append(namespaces, r.Namespace.Labels()) })
+	return NamespacesResult{namespaces, encodeCursor(a.Cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era, a.ConfirmsEarlierPages()}, err
 }
 
 func (a answer) write() (WriteResult, error) {

@@ -36,14 +36,14 @@ const (
 type RestoreOptions struct {
 	Backup time.Time // zero: the newest that is complete, and holds nothing from after Until
 	// Until is the time up to which writes are restored. Erases always are. Zero means the last write
-	// or, with a Backup, none beyond that. It needs store floor 7.
+	// or, with a Backup, none beyond that.
 	Until time.Time
 	// Rehearsal leaves the target to the cluster that uses it, which may be running.
 	Rehearsal bool
 	// ClocksWereAhead vouches that this cluster's clocks are right, though the evidence is dated later.
 	ClocksWereAhead bool
 
-	// The rest answer what a refusal has asked, and need store floor 7.
+	// The rest answer what a refusal has asked.
 
 	// LostAt is when the target's cluster was lost. It must be within 5 s of the target's last write. A rehearsal needs none.
 	LostAt time.Time

@@ -15,9 +15,6 @@ import (
 // that is up has saved that. It gets ErrConflict if a node or a gateway still uses such a certificate, or a
 // node is down. With evict, only the nodes that are up count.
 func (c *Client) RaiseCertificateFloor(ctx context.Context, floor time.Time, evict bool) error {
-	if err := c.NeedStoreFloor(ctx, memory.CertificateFloors); err != nil {
-		return err
-	}
 	call := wire.Call{Verb: wire.RaiseCertificateFloor, CertificateFloor: memory.TimeOf(floor), Evict: evict}
 	if _, err := c.control(ctx, call); err != nil {
 		return err

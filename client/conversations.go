@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/session"
@@ -19,41 +17,19 @@ func Part() CallOption {
 var errPart = memory.Errorf(ErrInvalidRequest, "this erase would take only a part of a conversation, and could leave it unreadable or wrong; nothing was erased. "+
 	"Erase its first two labels as a namespace, or call the saver's delete_thread. If you do mean a part, say so with `part`")
 
-var errFloorUnknown = memory.Errorf(ErrUnavailable, "this erase would take only a part of a conversation, and the control group has not said whether "+
-	"the store floor still allows that; nothing was erased. Try again, erase the whole conversation, or say that you mean a part with `part`")
-
-// floorPatience is how long such an erase waits for the control group, before its caller hears of the ways that need none.
-const floorPatience = time.Second
-
 // checkWhole refuses the erase of a part of a conversation. The name alone decides that,
-// and from that floor on every caller has this check, so no shard needs it.
-func (c *Client) checkWhole(ctx context.Context, r *session.Request) error {
-	// Such a package cannot say `part`, and the floor that demands it refuses all of its calls.
+// and every caller has this check, so no shard needs it.
+func (c *Client) checkWhole(r *session.Request) error {
+	// Such a package cannot say `part`, and the floor refuses all of its calls.
 	if olderPackage := c.store != 0 && c.store < memory.WholeConversations; r.Part || olderPackage {
 		return nil
 	}
 	for i := range r.Ops {
 		if op := &r.Ops[i]; op.Kind.Erases() && op.Namespace.InsideConversation() {
-			return c.refusePart(ctx, i, len(r.Ops))
+			return wire.InOp(errPart, i, len(r.Ops))
 		}
 	}
 	return nil
-}
-
-// refusePart returns nil only if the store floor is known to be too low for the rule.
-func (c *Client) refusePart(ctx context.Context, op, ops int) error {
-	ctx, cancel := context.WithTimeout(ctx, floorPatience)
-	defer cancel()
-	switch err := c.NeedStoreFloor(ctx, memory.WholeConversations); {
-	case err == nil:
-		return wire.InOp(errPart, op, ops)
-	case errors.Is(err, ErrNeedsFloor):
-		return nil
-	case ctx.Err() != nil, errors.Is(err, ErrUnavailable):
-		return wire.InOp(errFloorUnknown, op, ops)
-	default:
-		return err
-	}
 }
 
 // NeedStoreFloor returns ErrNeedsFloor unless every shard refuses the processes and packages below a store version.

@@ -16,7 +16,7 @@ import (
 )
 
 // Reference gives the erases of a call a text of up to 128 bytes, such as a ticket's number. Erasures
-// shows it, and no erase removes it, so it should name nobody. It needs store floor 7.
+// shows it, and no erase removes it, so it should name nobody.
 func Reference(text string) CallOption {
 	return func(r *session.Request) {
 		for i := range r.Ops {
@@ -72,7 +72,7 @@ const (
 
 // Erasures reads the feed of all owners' erases. Whoever goes on from each page's Cursor sees every
 // acknowledged erase. Where that cannot hold, as after a restore or a repair, the cursor gets
-// ErrCursorLost. It needs store floor 7, every shard, and a key that is not confined.
+// ErrCursorLost. It needs every shard, and a key that is not confined.
 func (c *Client) Erasures(ctx context.Context, r ErasuresRequest) (ErasuresResult, error) {
 	from, refusal := feed.Parse(r.Cursor, c.link.session.Map().Cluster(), c.link.session.Now())
 	switch {

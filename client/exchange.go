@@ -105,7 +105,7 @@ func (e *exchange[T]) do(ctx context.Context, options []CallOption) (T, error) {
 	for _, option := range options {
 		option(&e.request)
 	}
-	if err := c.checkWhole(ctx, &e.request); err != nil {
+	if err := c.checkWhole(&e.request); err != nil {
 		return *new(T), err
 	}
 	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {

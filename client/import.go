@@ -40,7 +40,7 @@ type Line struct {
 	// and came at store floor 3 or later.
 	SameNames bool
 	// MayRevive lets in content from before this cluster left store floor 5, though an import
-	// of that time may have had it, and it may have expired here. It needs store floor 7.
+	// of that time may have had it, and it may have expired here.
 	MayRevive bool
 	// After, in the first line of an Import, is the IdempotencyKey of an earlier one for the same owner, which may still
 	// be under way. This one gets ErrConflict unless that one applies first.

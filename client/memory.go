@@ -79,7 +79,7 @@ type GetRequest struct {
 	// and restarts a policy's count. Its revision and its place in lists stay. It takes
 	// a key that may write.
 	RefreshTTL bool
-	// ErasedWithin asks for the LastErase, if that was at most so long ago. It needs store floor 6, and no batch takes it.
+	// ErasedWithin asks for the LastErase, if that was at most so long ago. No batch takes it.
 	ErasedWithin time.Duration
 	ErasedBefore uint64 // unless 0, the LastErase is one with a lower epoch
 }
@@ -140,8 +140,8 @@ type SearchRequest struct {
 	Embedding      []float32
 	EmbeddingModel string        // if set, the search is refused if it selects a record whose put named another
 	Query          string        // text, looked for in the strings and numbers of values
-	Fields         []string      // keeps the Query to these, with dots for nested ones; needs store floor 7
-	HalfLife       time.Duration // halves a score for each such span of age; needs store floor 7
+	Fields         []string      // keeps the Query to these, with dots for nested ones
+	HalfLife       time.Duration // halves a score for each such span of age
 	Namespace      []string
 	Filter         json.RawMessage
 	Limit          int // 10 if zero; at most MaxLimit
@@ -190,7 +190,7 @@ type NamespacesResult struct {
 type OwnersRequest struct {
 	Limit  int    // 100 if zero; at most MaxLimit
 	Cursor string // from the previous page
-	// Prefix narrows it to those whose name begins so, in either layout of an open re-key. It needs store floor 7.
+	// Prefix narrows it to those whose name begins so, in either layout of an open re-key.
 	// A page gets Conflict if a re-key may have renamed owners into or out of it since the page before.
 	Prefix string
 }
@@ -212,7 +212,7 @@ type PutRequest struct {
 	Embedding []float32
 	// MoreEmbeddings have the dimensions of Embedding. A search scores the record by the best of all.
 	MoreEmbeddings [][]float32
-	EmbeddingModel string // the name of their model, which is kept from store floor 7
+	EmbeddingModel string // the name of their model
 	Unindexed      bool   // leaves the record out of search
 
 	// ExpiresWith, unless nil, is the Namespace or its first labels. All records that are put with the same
@@ -247,7 +247,7 @@ type PutRequest struct {
 	IfOwnerID *OwnerID
 	// MayBeResent is for a put made on behalf of a caller that retries without an
 	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put
-	// saved the same value under this name, and that was erased in the last 10 minutes (one, below store floor 6).
+	// saved the same value under this name, and that was erased in the last 10 minutes.
 	MayBeResent bool
 }
 
@@ -283,7 +283,7 @@ type EraseResult struct {
 	Era     uint64 // as in GetResult
 
 	// Found says that a live memory was in the erase's scope, and Missed that none was. Neither is set
-	// below store floor 7, or if over 1,024 dead memories came first. A repeat says what the first call did.
+	// if over 1,024 dead memories came first. A repeat says what the first call did.
 	Found, Missed bool
 	// Closed says that the owner is closed after EraseOwner or ClearOwner.
 	Closed bool

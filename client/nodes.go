@@ -64,9 +64,6 @@ func (c *Client) SplitShard(ctx context.Context, at uint32) error {
 
 // SetLeaderZone keeps the shards' leaders in a zone while its nodes are well, or with "" in none. No data moves.
 func (c *Client) SetLeaderZone(ctx context.Context, zone string) error {
-	if err := c.NeedStoreFloor(ctx, memory.LeaderZones); err != nil {
-		return err
-	}
 	_, err := c.control(ctx, wire.Call{Verb: wire.SetLeaderZone, Name: zone})
 	return err
 }

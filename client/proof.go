@@ -16,7 +16,7 @@ type ProofKeys = wire.ProofKeys
 
 // ProveErase returns a signed statement of how far the erase with this receipt has come, which VerifyErase checks without
 // any cluster. Unless erase is nil, it also shows what was erased. It takes the receipts of a cluster from which this
-// one was restored too, and needs store floor 7.
+// one was restored too.
 func (c *Client) ProveErase(ctx context.Context, receipt string, erase *Erase, options ...CallOption) (string, error) {
 	r, err := parseReceipt(receipt)
 	if erase == nil {

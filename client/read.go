@@ -40,7 +40,7 @@ func (c *Client) Namespaces(ctx context.Context, r NamespacesRequest, options ..
 		Offset:   r.Offset,
 		Cursor:   cursor,
 	}
-	return one(ctx, c, operation{op, r.Owner, err}, options, func(a answer) (NamespacesResult, error) { return a.namespaces(op.Limit) })
+	return one(ctx, c, operation{op, r.Owner, err}, options, answer.namespaces)
 }
 
 // Locate reads the record that a migration's Collision points to, if it still lives.

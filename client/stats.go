@@ -11,7 +11,7 @@ import (
 type Stats = wire.Stats
 
 // Stats reads all of an owner's records. Beyond a few thousand it takes several pages, and
-// may then miss a record that is written meanwhile, or count one that is erased meanwhile. It needs store floor 7.
+// may then miss a record that is written meanwhile, or count one that is erased meanwhile.
 func (c *Client) Stats(ctx context.Context, owner string, options ...CallOption) (Stats, error) {
 	type page struct {
 		Stats

@@ -11,7 +11,6 @@ import (
 type TemplateList = wire.TemplateList
 
 // Templates returns the lists of LangGraph owner templates that the cluster knows, oldest first.
-// Like the calls that change them, it gets ErrNeedsFloor below store floor 7.
 func (c *Client) Templates(ctx context.Context) ([]TemplateList, error) {
 	return c.onTemplates(ctx, wire.ListTemplates, nil)
 }
@@ -33,15 +32,8 @@ func (c *Client) ForgetTemplates(ctx context.Context, list TemplateList) ([]Temp
 }
 
 func (c *Client) onTemplates(ctx context.Context, verb wire.Verb, list *TemplateList) ([]TemplateList, error) {
-	// An older leader would log the verb, even the one that only reads.
-	if c.link.session.StoreFloor() < memory.KnownTemplates {
-		store, err := c.Floor(ctx, memory.StoreFleet)
-		if err != nil {
-			return nil, err
-		}
-		if store.Floor < memory.KnownTemplates {
-			return nil, wire.ErrTemplatesNeedFloor
-		}
+	if err := c.NeedStoreFloor(ctx, memory.KnownTemplates); err != nil { // an older leader would log even the verb that only reads
+		return nil, err
 	}
 	reply, err := c.control(ctx, wire.Call{Verb: verb, Templates: list})
 	return append([]TemplateList{}, reply.Templates...), err

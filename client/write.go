@@ -32,7 +32,7 @@ func (c *Client) EraseNamespace(ctx context.Context, owner string, namespace []s
 }
 
 // EraseOwner is "delete my account". It erases all of an owner's records, and closes the owner: writes get
-// ErrOwnerClosed until ReopenOwner. Below store floor 7 it only clears, as the result's Closed shows.
+// ErrOwnerClosed until ReopenOwner.
 func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOption) (EraseResult, error) {
 	return one(ctx, c, operation{owner: owner, Op: wire.ClosingErase()}, options, answer.erase)
 }
@@ -43,7 +43,7 @@ func (c *Client) ClearOwner(ctx context.Context, owner string, options ...CallOp
 }
 
 // ReopenOwner lets a closed owner be written again, and brings nothing back. Call it only once all work
-// from before the erase has ended. It succeeds for an open owner too, and needs store floor 7.
+// from before the erase has ended. It succeeds for an open owner too.
 func (c *Client) ReopenOwner(ctx context.Context, owner string, options ...CallOption) error {
 	_, err := one(ctx, c, operation{owner: owner, Op: wire.Op{Kind: wire.ReopenOwner}}, options, answer.write)
 	return err

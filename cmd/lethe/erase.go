@@ -71,7 +71,7 @@ func warnOfErase(erase *api.Erase, erased *api.Erased) {
 	}
 }
 
-const closingNeeds = "That needs store floor 7, and a name that an owner can have."
+const closingNeeds = "That needs a name that an owner can have."
 
 // eraseOf returns the narrowest erase that has these names.
 func eraseOf(owner string, namespace []string, key *string) *api.Erase {

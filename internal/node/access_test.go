@@ -153,13 +153,3 @@ func TestAConfinedKeysLeaseHoldsUpNoFloor(t *testing.T) {
 	c.until("the floor is raised without the lease", func() bool { return c.callWith(admin, raise).Floor.Floor == 2 })
 	t.Error("the floor waits for the tenant")
 }
-
-func TestAtFloor6AConfinedKeyKeepsItsMap(t *testing.T) {
-	const before = memory.GatewayTenants - 1
-	c := newClusterAt(t, before, before, before)
-	_, confined := c.confine("acme:")
-	var reply wire.MapReply
-	if err := json.Unmarshal(c.awaitLead().exchange(wire.Keyed(confined, wire.JSONFrame(wire.MapFrame, wire.MapRequest{}))), &reply); err != nil || reply.Delta == nil {
-		t.Errorf("its map is refused with %v, %v", err, reply.Err)
-	}
-}

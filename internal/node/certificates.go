@@ -17,7 +17,7 @@ func (n *Node) CertificateFloor() memory.Time {
 
 // certificatesInUse is for the node's report.
 func (n *Node) certificatesInUse() *wire.NodeCertificates {
-	if n.cfg.Certificates == nil || n.storeFence() < memory.CertificateFloors {
+	if n.cfg.Certificates == nil {
 		return nil
 	}
 	used := n.cfg.Certificates()

@@ -122,14 +122,10 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, NewDisk: n.cfg.NewDisk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.Full(), Unreached: n.unreached(now)},
 	}
-	report.BackupKeys = n.cfg.BackupKeys.IDs() // a leader of store version 6 passes over them
+	report.BackupKeys = n.cfg.BackupKeys.IDs()
 	report.Certificates = n.certificatesInUse()
-	if n.storeFence() >= memory.SparingRejoins {
-		report.Awaits = n.awaited()
-	}
-	if n.storeFence() >= memory.Sidelines {
-		report.Misses = n.unansweredFor(missedAfter, now)
-	}
+	report.Awaits = n.awaited()
+	report.Misses = n.unansweredFor(missedAfter, now)
 	return in, report
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -52,11 +51,8 @@ func (p *punctuality) note(wait, excess, now time.Duration) {
 	}
 }
 
-// pledgeFor returns what claims ask of a peer. Below its store floor they name nothing, and so get the longest bound.
+// pledgeFor returns what claims ask of a peer.
 func (n *Node) pledgeFor(p *peer, now time.Duration) wire.Pledge {
-	if n.storeFence() < memory.NamedBounds {
-		return wire.Pledge{}
-	}
 	gap := replica.BeatEvery
 	if n.rest.resting {
 		gap = longestRestingGap

@@ -43,7 +43,7 @@ func (n *Node) bookmarkTime(now time.Duration) {
 // tellReached keeps a peer with an empty disk from taking any time, and then bearing it out for all.
 func (n *Node) tellReached(to wire.NodeID, beat *wire.Beat, now time.Duration) {
 	reached := n.clock.Reached(now)
-	if reached != 0 && n.peer(to).binary >= memory.CheckedStarts {
+	if reached != 0 {
 		n.send(to, wire.ReachedTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: reached})
 	}
 }

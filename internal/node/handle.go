@@ -106,7 +106,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 	switch view, present := n.view.Load(), n.clock.Present(now); {
 	case view == nil:
 		reply(wire.MapReply{Err: errStarting})
-	case from.Confined() && view.Orders.Fences.Store >= memory.GatewayTenants:
+	case from.Confined():
 		reply(wire.MapReply{Err: errMapIsSecret})
 	case present == 0:
 		reply(wire.MapReply{Err: n.clock.Refusal()})
@@ -115,8 +115,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 		if req.KeysSince != nil && *req.KeysSince < view.Orders.Keys && from.MayWatch() == nil {
 			rest.Keys = view.Keys
 		}
-		packs := view.Orders.Fences.Store >= memory.PackedMaps
-		if rest.Packs = packs && req.Since == wire.HeadOnly; packs && req.Packed && req.Since == 0 {
+		if rest.Packs = req.Since == wire.HeadOnly; req.Packed && req.Since == 0 {
 			rest.Delta, rest.Packed = n.deltas.pack(view.Map)
 			reply(rest)
 			return

@@ -56,13 +56,11 @@ func TestALongFilterIsParsedOnceAndOffItsConnection(t *testing.T) {
 
 func TestALongFilterIsCheckedBeforeItsBatchIsLogged(t *testing.T) {
 	t.Parallel()
-	c := newClusterAt(t, memory.WholeVersion, memory.WholeVersion, memory.WholeVersion)
+	c := newCluster(t, 3)
 	c.do(put("other", time.Hour))
-	for operator, want := range map[string]memory.Code{"$contains": memory.NeedsFloor, "$unknown": memory.InvalidRequest} {
-		list := wire.Op{Kind: wire.List, Limit: 1, Filter: fmt.Appendf(nil, `{"a":{%q:%q}}`, operator, strings.Repeat("x", 10_000))}
-		if got := c.leader().begin(c.request(list, put("k", time.Hour)))(); got != want {
-			t.Errorf("%s got %q, want %q", operator, got, want)
-		}
+	list := wire.Op{Kind: wire.List, Limit: 1, Filter: fmt.Appendf(nil, `{"a":{"$unknown":%q}}`, strings.Repeat("x", 10_000))}
+	if got := c.leader().begin(c.request(list, put("k", time.Hour)))(); got != memory.InvalidRequest {
+		t.Errorf("it got %q", got)
 	}
 	c.expect("k", 0)
 }

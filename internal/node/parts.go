@@ -67,17 +67,11 @@ func (s *shardGroup) Roster() *wire.Roster { return &s.replica.Roster }
 // Outsiders implements evidence.Shard.
 func (s *shardGroup) Outsiders() (ids []wire.NodeID) {
 	for _, m := range s.node.knownMap().Members {
-		if !m.Lost && m.ID != s.node.cfg.ID && !s.replica.Votes(m.ID) && !s.CannotLook(m.ID) {
+		if !m.Lost && m.ID != s.node.cfg.ID && !s.replica.Votes(m.ID) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
-}
-
-// CannotLook implements evidence.Shard.
-func (g *group) CannotLook(id wire.NodeID) bool {
-	binary := g.node.peer(id).binary
-	return g.node.cfg.StoreVersion < memory.WholeVersion || binary != 0 && binary < memory.WholeVersion
 }
 
 // Tell implements evidence.Shard.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -148,18 +147,10 @@ func (rs *reports) followView(old, view *wire.View) {
 	}
 }
 
-// addReports adds the shards to a report that is about to be sent. Below its store floor they all go, each time.
+// addReports adds the shards to a report that is about to be sent.
 func (n *Node) addReports(to *wire.NodeReport, now time.Duration) {
 	rs := &n.reports
 	rs.urgent = false
-	if n.storeFence() < memory.ReportsOfNews {
-		for _, id := range rs.leading {
-			if r := rs.byShard[id]; r != nil {
-				to.Leads = append(to.Leads, r.ShardReport)
-			}
-		}
-		return
-	}
 	if len(rs.owed) == 0 {
 		return
 	}

@@ -126,7 +126,6 @@ func (s *shardGroup) parseInLane(req *request, doubt time.Duration) {
 
 // takeParsed goes on with a request unless the parsing of its filters has ended in a refusal.
 func (s *shardGroup) takeParsed(req *request, refusal *memory.Error, doubt time.Duration) {
-	req.needs = max(req.needs, req.Filters.Needs())
 	switch {
 	case refusal != nil:
 		req.refuse(refusal)

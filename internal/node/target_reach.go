@@ -81,9 +81,7 @@ func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 
 func (n *Node) tellNeighbours(topic wire.Topic, order *wire.BackupOrder) {
 	for _, id := range n.peers.neighbours {
-		if n.peer(id).binary >= memory.WholeVersion {
-			n.send(id, topic, wire.ControlGroup, &wire.Sighting{Stream: order.Stream.ID, Adoptions: order.Adoptions, Note: plainProbe})
-		}
+		n.send(id, topic, wire.ControlGroup, &wire.Sighting{Stream: order.Stream.ID, Adoptions: order.Adoptions, Note: plainProbe})
 	}
 }
 

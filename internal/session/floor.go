@@ -11,8 +11,9 @@ import (
 // So no request leaves before the store floor is known to be what wire.Request.Needs says. A lease tells
 // of a raise only at its next renewal, so a floor that seems too low is asked for again.
 
-// floorOfALease is the least that a call with a lease can count on. See window.go.
-var floorOfALease = memory.StoreVersion.OldestFloor()
+// floorOfALease is the least that a call with a lease can count on. It gets one while a raise into the window
+// still fences, and so while an evicted node may answer. See window.go.
+var floorOfALease = memory.StoreVersion.OldestFloor() - 1
 
 var errFloorUnknown = memory.Errorf(memory.Unavailable, "the control group has not said whether the store floor has reached what this request uses")
 
@@ -37,12 +38,6 @@ func (s *Session) noteFloor(floor memory.Version) {
 func (j *dataJob) fitFloor(c *Call) bool {
 	floor := max(c.session.StoreFloor(), floorOfALease)
 	if floor >= memory.StoreVersion || floor >= j.attempt.Needs() {
-		return true
-	}
-	if j.attempt.Reopens() { // no old node can decode that, and a shard closes owners even before the raise has ended
-		return true
-	}
-	if j.withholdModels(floor) {
 		return true
 	}
 	floor, known := c.session.floorSinceStart(c)
@@ -92,10 +87,10 @@ func (s *Session) tendFloorQuery(now time.Duration) {
 	})
 }
 
-// servedFloor is the floor of every shard that serves. In a rise from below the window, that is where the rise goes.
+// servedFloor is the floor of every shard that serves. In the rise from below the window, that is where the rise goes.
 func servedFloor(f *wire.FloorStatus) memory.Version {
-	if f.Floor < floorOfALease {
-		return max(f.Target, floorOfALease)
+	if f.Floor <= floorOfALease && f.Target >= memory.StoreVersion.EntryFloor() {
+		return f.Target
 	}
-	return f.Floor
+	return max(f.Floor, floorOfALease)
 }

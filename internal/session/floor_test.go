@@ -24,7 +24,7 @@ func listByPrefix() Request {
 	return Request{Ops: []wire.Op{{Kind: wire.ListOwners, Key: "acme:", Limit: 5}}}
 }
 
-// A leader of the previous version would take a listing by prefix for one of all owners.
+// An evicted leader of version 6 would take a listing by prefix for one of all owners.
 func TestNoRequestLeavesBeforeTheFloorThatItNeeds(t *testing.T) {
 	floor := wire.FloorStatus{Floor: 6, Target: 7, State: wire.Fencing}
 	w := newWorldAt(t, &floor)
@@ -39,12 +39,12 @@ func TestNoRequestLeavesBeforeTheFloorThatItNeeds(t *testing.T) {
 }
 
 func TestTheStraightRiseServesAllFromItsFenceOn(t *testing.T) {
-	w := newWorldAt(t, &wire.FloorStatus{Floor: 5, Target: 7, State: wire.Fencing})
+	w := newWorldAt(t, &wire.FloorStatus{Floor: 5, Target: memory.StoreVersion, State: wire.Fencing})
 	w.expect(listByPrefix(), "")
 }
 
 func TestCallsShareTheirQuestionAboutTheFloor(t *testing.T) {
-	w := newWorldAt(t, &wire.FloorStatus{Floor: 6, Target: 6, State: wire.Raised})
+	w := newWorldAt(t, &wire.FloorStatus{Floor: 6, Target: 7, State: wire.Fencing})
 	var calls []*Call
 	for range 50 {
 		calls = append(calls, w.start(listByPrefix()))

@@ -94,8 +94,6 @@ type dataJob struct {
 	relay   relay
 	debt    debt
 
-	withheld []wire.Op // the operations with their models' names, until the shard has said whether it takes those
-
 	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
 	// Room for what most calls need: one attempt at one operation.
@@ -276,9 +274,9 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 		j.attempt.Validity = max(j.attempt.Validity, c.lateValidity())
 	}
 	j.attempt.Timeout = c.timeLeft()
-	j.attempt.Unhurried = j.Unhurried && c.writes && c.session.StoreFloor() >= memory.UnhurriedWrites
+	j.attempt.Unhurried = j.Unhurried && c.writes
 	j.attempt.Patient = c.failover.patient
-	return j.toSend().AppendFrame(buf, &j.coder)
+	return j.attempt.AppendFrame(buf, &j.coder)
 }
 
 // errLateRepeat is for a caller that has set no not-after time, and so counts on its renewals.
@@ -316,7 +314,6 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	if c.demand.kind == shortRead {
 		c.gaugeIntake(f, response.Waited)
 	}
-	j.withheld = nil // a follow-up may pass the fence
 	if slices.ContainsFunc(c.flights, func(other flight) bool { return other.address != f.address }) {
 		c.session.suspectMap(unreachableMapGap) // it names all the nodes that have gone silent
 	}
@@ -344,7 +341,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.overloadedUntil = cmp.Or(j.overloadedUntil, c.now+overloadPatience)
 	}
 	switch err := response.Err; {
-	case j.changesID(c, response), j.refitsModels(c, err):
+	case j.changesID(c, response):
 	case j.Joined && err.Code == memory.Unavailable:
 		c.end(ErrGoAlone)
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better

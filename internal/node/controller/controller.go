@@ -47,8 +47,6 @@ type Group interface {
 	AskPeersToProbe()
 	PeerProbedAt() time.Duration
 	AskAboutPulse(voter wire.NodeID, pulse memory.Time)
-	// CannotLook reports whether a node is known to run a binary that answers no such question.
-	CannotLook(wire.NodeID) bool
 	// Outvoted says that most voters miss what this node has sent to the target.
 	Outvoted()
 }

@@ -44,7 +44,7 @@ func (c *Controller) askAboutPulse(canvass *pulseCanvass, now time.Duration) {
 }
 
 func (c *Controller) agrees(canvass *pulseCanvass, id wire.NodeID) bool {
-	return id == c.Self || slices.Contains(canvass.foundBy, id) || c.group.CannotLook(id)
+	return id == c.Self || slices.Contains(canvass.foundBy, id)
 }
 
 func (c *Controller) countCanvass(canvass *pulseCanvass, now time.Duration) {

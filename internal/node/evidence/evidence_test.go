@@ -51,7 +51,6 @@ func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper   { return nil }
 
 func (*leader) Roster() *wire.Roster                         { return &wire.Roster{Voters: []wire.NodeID{1}} }
 func (*leader) Outsiders() []wire.NodeID                     { return nil }
-func (*leader) CannotLook(wire.NodeID) bool                  { return false }
 func (*leader) Tell(wire.NodeID, wire.Topic, *wire.Sighting) {}
 
 func (l *leader) Stop(err error) {

@@ -52,8 +52,6 @@ type Shard interface {
 	Roster() *wire.Roster
 	// Outsiders are the cluster's other nodes.
 	Outsiders() []wire.NodeID
-	// CannotLook reports whether a node is known to run a binary that answers no Sighting.
-	CannotLook(wire.NodeID) bool
 	Tell(to wire.NodeID, topic wire.Topic, said *wire.Sighting)
 
 	// The rest may be called from any goroutine.
@@ -180,7 +178,7 @@ func (s *Shipper) Ship(now time.Duration) {
 		return
 	}
 	s.busy, shipment.Watch, shipment.Present = true, *s.shard.State().Watch(shipment.Journal), s.shard.Present
-	shipment.Hurried = s.failure == nil && j.Shipped > 0 && s.shard.State().StoreFence() >= memory.HurriedEvidence
+	shipment.Hurried = s.failure == nil && j.Shipped > 0
 	s.send(&canvass{Shipment: shipment, doubt: errUnanswered})
 }
 

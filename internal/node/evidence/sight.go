@@ -77,9 +77,7 @@ func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 	if !c.finished {
 		return false
 	}
-	agrees := func(id wire.NodeID) bool {
-		return id == s.node || slices.Contains(c.seenBy, id) || s.shard.CannotLook(id)
-	}
+	agrees := func(id wire.NodeID) bool { return id == s.node || slices.Contains(c.seenBy, id) }
 	if roster.HasQuorum(agrees) {
 		c.doubt = nil
 	} else if (now < c.endsAt || errors.Is(c.doubt, errUnanswered)) && c.Stream == s.journal().Stream {

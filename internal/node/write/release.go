@@ -87,8 +87,7 @@ func (w *Write) answer(resp *wire.Response) {
 	if w.term != 0 {
 		delete(w.shard.answering, w.id())
 	}
-	bothKnow := min(w.shard.log.State().StoreFence(), w.Lease.Versions.Store) >= memory.ErasesTellTheirWait
-	if w.hidAt != 0 && bothKnow {
+	if w.hidAt != 0 {
 		resp.HeldBack = w.shard.Loop.Now() - w.hidAt
 	}
 	w.Caller.Answer(resp)

@@ -153,10 +153,10 @@ func (w *Write) look(time.Duration) Verdict {
 		}
 		return Wait
 	}
-	if w.entry.Look = w.found; w.wire().Imports() && w.shard.log.State().StoreFence() >= memory.WholeVersion {
+	if w.entry.Look = w.found; w.wire().Imports() {
 		w.entry.Look.Confined = w.Permit.Confined()
 	}
-	if w.Erases() && w.shard.log.State().StoreFence() >= memory.EraseFeed {
+	if w.Erases() {
 		w.entry.Look.Key = w.Permit.KeyID()
 	}
 	return Next

@@ -34,8 +34,7 @@ type Filter struct {
 
 // A tally is of a whole filter, with those that are nested in it.
 type tally struct {
-	count int            // of conditions, and of nested filters
-	needs memory.Version // zero if every store floor has its operators
+	count int // of conditions, and of nested filters
 
 	readsValues bool
 	equalsDate  string // a field that is tested for equality with a {"$date": ...}
@@ -101,14 +100,6 @@ func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
 		return nil, err
 	}
 	return f, nil
-}
-
-// Needs returns the store floor that the filter's operators take, or zero if every floor has them.
-func (f *Filter) Needs() memory.Version {
-	if f == nil {
-		return 0
-	}
-	return f.needs
 }
 
 // Conditions counts them, with the nested filters.

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// This file has the conditions on times, which take the store floor of memory.WideFilters.
+// This file has the conditions on times.
 // None counts from the present: an index and a walk rely on a verdict lasting until the record is written again.
 
 // Times are a record's own, which a filter names as $created_at and $updated_at.
@@ -48,7 +48,6 @@ func (f *Filter) addOwnTime(field string, wanted outline) *memory.Error {
 	if len(f.conditions) == before {
 		return invalid(`filter on %s takes bounds, as in {"$gte": "2030-01-01", "$lt": "2030-02-01"}`, field)
 	}
-	f.needs = memory.WideFilters
 	return nil
 }
 
@@ -63,7 +62,6 @@ func (f *Filter) setDateTest(c *condition, operator string, operand outline) *me
 		at, isTime := parseDate(field)
 		return isTime && accepts(at.Compare(bound))
 	}
-	f.needs = memory.WideFilters
 	return nil
 }
 

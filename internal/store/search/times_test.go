@@ -26,8 +26,8 @@ func TestFilterOnARecordsOwnTimes(t *testing.T) {
 		`{"\u0024created_at":{"$gte":"2030-01-30T19:00:00-05:00"},"a":{"$gt":0}}`: true,
 	} {
 		f, err := search.ParseFilter([]byte(filter))
-		if err != nil || f.Needs() != memory.WideFilters {
-			t.Fatalf("%s gets %v, or needs no floor", filter, err)
+		if err != nil {
+			t.Fatalf("%s gets %v", filter, err)
 		}
 		var value []byte
 		if f.ReadsValues() {

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// This file has the operators that take the store floor of memory.WideFilters.
+// This file has $or, $not, $exists, $contains and $icontains.
 
 // addConnective takes {"$or": [filter, ...]} or {"$not": filter}.
 func (f *Filter) addConnective(connective string, operand outline) *memory.Error {
@@ -34,7 +34,7 @@ func (f *Filter) addConnective(connective string, operand outline) *memory.Error
 	if len(c.alternatives) == 0 {
 		return errConnective
 	}
-	f.conditions, f.needs = append(f.conditions, c), memory.WideFilters
+	f.conditions = append(f.conditions, c)
 	return nil
 }
 
@@ -56,7 +56,6 @@ func (f *Filter) setWideTest(c *condition, operator string, operand outline) *me
 	default:
 		c.passes = f.orAMember(f.containing(f.textOf(operand.Result), operator == "$icontains"))
 	}
-	f.needs = memory.WideFilters
 	return nil
 }
 

@@ -39,10 +39,6 @@ func (b *refusalBody) Code(c *codec.Coder) {
 // It reports false for a refusal whose repeat is judged anew.
 func (s *State) LogRefusal(e *wire.Entry, req *wire.Request, refusal *memory.Error) bool {
 	e.Look = wire.Look{}
-	if s.StoreFence() < memory.LoggedRefusals {
-		e.Body = impossibleRequest(req, refusal)
-		return e.Body != nil
-	}
 	if refusal.Code == memory.Unavailable || refusal.Code == memory.Overloaded { // clients retry these under the same id
 		return false
 	}
@@ -93,15 +89,8 @@ func WithoutEpoch(refusal *memory.Error) *memory.Error {
 
 // StandsFor gives words to a logged refusal of a leader's, and returns any other refusal as it is.
 func StandsFor(logged *memory.Error) *memory.Error {
-	if logged == nil {
-		return nil
-	}
-	code, byLeader := logged.Code, logged.Message == ""
-	if !byLeader {
-		code, byLeader = codeOfImpossiblePut(logged)
-	}
-	if !byLeader {
+	if logged == nil || logged.Message != "" {
 		return logged
 	}
-	return memory.Errorf(code, "the first attempt was refused, and has changed nothing; send it under a new idempotency key to have it judged anew, and to learn the cause")
+	return memory.Errorf(logged.Code, "the first attempt was refused, and has changed nothing; send it under a new idempotency key to have it judged anew, and to learn the cause")
 }

@@ -51,16 +51,6 @@ func TestARefusalThatClientsRetryIsJudgedAnew(t *testing.T) {
 	}
 }
 
-func TestARefusalAtFloor6IsAnEntryOfVersion6(t *testing.T) {
-	b := newBenchAt(t, memory.WholeVersion)
-	req := b.request("ana", put("k", "1", forever))
-	e := b.refusalOf(req, memory.Conflict)
-	b.apply(b.tick(), e)
-	if meant := shard.StandsFor(b.send(req).Err); e.Kind != wire.WriteEntry || meant == nil || meant.Code != memory.Conflict {
-		t.Errorf("the entry is of kind %d, and the repeat gets %v", e.Kind, meant)
-	}
-}
-
 func TestARefusalThatIsOvertakenInTheLogSettlesNothing(t *testing.T) {
 	for name, overtake := range map[string]func(*bench, *wire.Request){
 		"by its own request": func(b *bench, req *wire.Request) { b.send(req) },

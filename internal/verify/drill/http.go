@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"encoding/json"
-	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -50,16 +49,7 @@ func (h overHTTP) send(ctx context.Context, call *workload.Call, stamp func()) (
 		return nil
 	}
 	err := h.gateway.Send(ctx, request, take)
-	if knowsNoClosing(err) { // so the floor is 6, where every owner's erase clears
-		request.Body = &api.Erase{Owner: call.Owner, Scope: api.OwnerScope}
-		err = h.gateway.Send(ctx, request, take)
-	}
 	return results, err
-}
-
-// knowsNoClosing tells the refusal of a gateway of store version 6, which a worker meets in a roll back.
-func knowsNoClosing(err error) bool {
-	return memory.CodeOf(err) == memory.InvalidRequest && strings.Contains(err.Error(), `unknown field "close"`)
 }
 
 // bodyOf returns an operation as a request of its own, and as part of a batch.

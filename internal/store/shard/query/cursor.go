@@ -20,7 +20,7 @@ func (r *reading) scanPage(op *wire.Op, result *wire.Result) *memory.Error {
 	if given != nil && !bytes.Equal(given, own) {
 		return errAnotherOwner
 	}
-	if result.Cursor != nil && r.rules.StoreFence() >= memory.WholeVersion {
+	if result.Cursor != nil {
 		result.Cursor = slices.Insert(result.Cursor, 0, own...)
 	}
 	if result.Ranked != nil && result.Report != nil { // it stands in for the given cursor

@@ -31,14 +31,6 @@ func ParseFilters(fence memory.Version, ops []wire.Op) (filters Filters, _ *memo
 	return filters, nil
 }
 
-// Needs returns the store floor that their operators take.
-func (f Filters) Needs() (needs memory.Version) {
-	for _, filter := range f {
-		needs = max(needs, filter.Needs())
-	}
-	return needs
-}
-
 // Of leaves out all but one operation's.
 func (f Filters) Of(op *wire.Op) Filters {
 	if filter, known := f[string(op.Filter)]; known {

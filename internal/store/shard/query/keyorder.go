@@ -152,7 +152,7 @@ func (s *selection) nameOf(revision uint64) (memory.Source, bool) {
 // rescanByKey returns the cursor that finds a slow page again, or nil.
 func (s *selection) rescanByKey(at keyCursor, found []uint64) []byte {
 	at.shortlist, at.edge = s.newShortlist(found, wire.MaxLimit+1), s.edgeOf(found)
-	if at.shortlist == nil || s.rules.StoreFence() < memory.WholeVersion { // an older node would refuse it
+	if at.shortlist == nil {
 		return nil
 	}
 	return codec.Append(nil, &at)

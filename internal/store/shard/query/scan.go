@@ -287,7 +287,7 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 		} else {
 			s.append(result, &memory.Record{Name: memory.Name{Namespace: shown}})
 		}
-		if i == op.Limit-1 && s.rules.StoreFence() >= memory.WholeVersion {
+		if i == op.Limit-1 {
 			result.Cursor = codec.Append(nil, &namespaceCursor{before: &pages, last: shown})
 		}
 	}

@@ -37,9 +37,9 @@ func (l *shortlist) Code(c *codec.Coder) {
 	c.Require(l.found != nil && len(l.firsts) <= wire.MaxLimit)
 }
 
-// newShortlist returns nil if there are more than its cursor may hold, or older binaries may be asked.
+// newShortlist returns nil if there are more than its cursor may hold.
 func (s *selection) newShortlist(revisions []uint64, most int) *shortlist {
-	if !s.rules.Strict() || len(revisions) > most {
+	if len(revisions) > most {
 		return nil
 	}
 	last := s.lastRevision()
