@@ -14,30 +14,43 @@ import (
 // The Python and TypeScript packages keep promises of their own, such as a run's guard and the layout of a
 // conversation. So they are in the store fleet, and the gateway holds a lease at their store version.
 
-// lastUndeclared is the last store version whose packages did not send it. All of those count as that one.
-const lastUndeclared = memory.WholeVersion
+// The last store versions at which a package, and the lethe binary, did not send it.
+const (
+	lastUndeclared       = memory.WholeVersion
+	lastUndeclaredBinary = memory.CertainVersion
+)
 
-// undeclaredStoreVersion knows such a package by its headers. Any other caller is never fenced.
+// undeclaredStoreVersion knows those by their headers. Any other caller is never fenced.
+//
+// A program of its own may send just what they do, and floor 7 has promised to serve it. So what is only likely to be
+// one of them counts as version 7. It holds up the raise to 8 under its name, and a charset in its content type frees it.
 func undeclaredStoreVersion(r *http.Request) memory.Version {
-	if isUndeclaredPackage(r) {
+	switch {
+	case isUndeclaredPackage(r):
 		return lastUndeclared
+	case mayBeOurs(r) && strings.HasPrefix(r.URL.Path, "/v1/"):
+		return lastUndeclaredBinary
 	}
 	return memory.StoreVersion
+}
+
+// mayBeOurs goes by what a proxy passes on as it is. Every release has named its process, and sent a bare content type.
+func mayBeOurs(r *http.Request) bool {
+	return r.Header[api.HeaderProcess] != nil && r.Header.Get("Content-Type") == "application/json"
 }
 
 func isFromPackage(r *http.Request) bool {
 	return r.Header[api.HeaderStoreVersion] != nil || isUndeclaredPackage(r)
 }
 
-// isUndeclaredPackage goes only by what a proxy passes on as it is. Every package has named its process, and sent a bare
-// content type. TypeScript's had no user agent, and before store version 5 Python's had that of urllib3 or aiohttp.
-// Behind a proxy that sets the user agent, only the name that they give a process by default is left.
+// isUndeclaredPackage is sure of one. TypeScript's had no user agent, and before store version 5 Python's had that of
+// urllib3 or aiohttp. Behind a proxy that sets the user agent, only the name that they give a process by default is left.
 func isUndeclaredPackage(r *http.Request) bool {
 	agent := r.UserAgent()
 	if agent == "lethe-python" {
 		return true
 	}
-	if r.Header[api.HeaderProcess] == nil || r.Header.Get("Content-Type") != "application/json" {
+	if !mayBeOurs(r) {
 		return false
 	}
 	hasTheirAgent := agent == "" || strings.HasPrefix(agent, "python-urllib3/") || strings.Contains(agent, " aiohttp/")
@@ -69,7 +82,7 @@ func (c *call) explainOldPackage(err error) error {
 		return nil
 	}
 	return memory.Errorf(memory.BelowFloor, "%s. That is the version of its Python or TypeScript package, or of its lethe binary: install version 0.%d. "+
-		"Any other caller must send a User-Agent of its own, and not that of urllib3 or aiohttp, and no Lethe-Process like program@host:pid", message, memory.StoreVersion)
+		"Any other caller that sends Lethe-Process must send `Content-Type: application/json; charset=utf-8`", message, memory.StoreVersion)
 }
 
 // saysPart reports whether each erase of a part of a conversation in a request's body says so.
