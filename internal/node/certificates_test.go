@@ -78,7 +78,7 @@ func TestACertificateFloorNeedsTLSAndStoreFloor7(t *testing.T) {
 		t.Errorf("without TLS, the refusal is %q", refusal)
 	}
 	c, _ := withCertificates(t, memory.CertificateFloors-1)
-	if refusal := c.barFormer(true); !strings.Contains(refusal, "needs store floor 7") || c.status().Nodes[0].Certificates != nil {
+	if refusal := c.barFormer(true); !strings.Contains(refusal, "needs store floor 7") {
 		t.Errorf("at the floor before, the refusal is %q", refusal)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -51,8 +52,11 @@ func (p *punctuality) note(wait, excess, now time.Duration) {
 	}
 }
 
-// pledgeFor returns what claims ask of a peer.
+// pledgeFor returns what claims ask of a peer. Below its store floor they name nothing, and so get the longest bound.
 func (n *Node) pledgeFor(p *peer, now time.Duration) wire.Pledge {
+	if n.storeFence() < memory.NamedBounds {
+		return wire.Pledge{}
+	}
 	gap := replica.BeatEvery
 	if n.rest.resting {
 		gap = longestRestingGap

@@ -44,22 +44,6 @@ func TestIdleShardsSleepAndAreNotReported(t *testing.T) {
 	}
 }
 
-func TestBelowItsFloorEachReportHasAllShards(t *testing.T) {
-	const old = memory.ReportsOfNews - 1
-	c := newClusterWith(t, withManyShards, old, old, old)
-	c.wait(10 * time.Second)
-	reports := c.countReports(func(letter wire.Letter) bool {
-		var briefing wire.Briefing
-		if letter.Topic == wire.BriefingTopic && codec.Decode(letter.Body, &briefing) == nil && briefing.Noted.Serial != 0 {
-			t.Error("a briefing has a field that an older binary cannot read")
-		}
-		return false
-	})
-	if c.wait(10 * time.Second); *reports < 8*20 {
-		t.Fatalf("%d reports were sent in 10 s", *reports)
-	}
-}
-
 func TestAReportIsRepeatedUntilTheControlGroupHasIt(t *testing.T) {
 	c := newCurrentCluster(t, 3, withManyShards)
 	c.wait(10 * time.Second)

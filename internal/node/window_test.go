@@ -17,7 +17,7 @@ import (
 
 var (
 	oldestFloor = memory.StoreVersion.OldestFloor()
-	olderFloors = []memory.Version{1, 2, 3, 4, 5}
+	olderFloors = []memory.Version{1, 2, 3, 4, 5, 6}
 )
 
 // newOldCluster has a record that is kept, and one that was erased.
@@ -245,9 +245,9 @@ func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {
 }
 
 func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
-	for _, binary := range []memory.Version{5, 6} {
+	for _, binary := range []memory.Version{6, 7} {
 		for i := range 3 {
-			c := newOldCluster(t, 5)
+			c := newOldCluster(t, 6)
 			for _, m := range c.members {
 				m.restartOn(binary)
 			}
@@ -255,7 +255,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 			m := c.members[i]
 			m.mayStop = true
 			m.restartOn(memory.StoreVersion)
-			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 6 first") {
+			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 7 first") {
 				t.Errorf("beside version %d it says: %v", binary, m.stopped)
 			}
 			m.mayStop = false
@@ -267,7 +267,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 }
 
 func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
-	c := newOldCluster(t, 5)
+	c := newOldCluster(t, 6)
 	away := c.members[2]
 	away.kill()
 	for _, m := range c.members[:2] {
@@ -340,7 +340,7 @@ func TestAClusterRestoresNoBackupFromAboveItsFloor(t *testing.T) {
 	c := newClusterAt(t, oldestFloor)
 	c.upgrade()
 	c.stopFor(lost.now + time.Minute - c.now)
-	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); !strings.Contains(refusal, "lethe floor raise") {
+	if refusal := c.refusalOfRestore(target, lostAt(loss)); !strings.Contains(refusal, "lethe floor raise") {
 		t.Fatalf("at floor %d the restore gets %q", oldestFloor, refusal)
 	}
 	c.until("the floor has risen", func() bool {

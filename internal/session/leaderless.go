@@ -59,7 +59,7 @@ func (c *Call) lacksLeader(g *group) bool {
 
 // mayBeHeld reports whether an attempt should be patient. The node must have answered, or it might be dead.
 func (c *Call) mayBeHeld(g *group, address string) bool {
-	return c.lacksLeader(g) && slices.Contains(c.failover.leaderless, address)
+	return c.lacksLeader(g) && slices.Contains(c.failover.leaderless, address) && c.session.StoreFloor() >= memory.PatientAttempts
 }
 
 // isHeld reports whether the call has ended a round, and a replica will tell it when another is worth making.

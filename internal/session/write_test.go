@@ -97,16 +97,13 @@ func TestAReadIsNeverInDoubt(t *testing.T) {
 	equal(w, "gave up after", w.now-began, DefaultTimeout)
 }
 
-func TestAWriteIsUnhurriedOnlyFromTheFloorThatKnowsIt(t *testing.T) {
-	for floor, want := range map[memory.Version]bool{0: false, memory.UnhurriedWrites: true} {
-		w := newWorld(t)
-		w.grantedFloor = floor
-		w.script(served)
-		put := request(wire.Put)
-		put.Unhurried = true
-		w.expect(put, "")
-		equal(w, "sent as unhurried", w.attempts[0].Unhurried, want)
-	}
+func TestAWriteMayBeUnhurried(t *testing.T) {
+	w := newWorld(t)
+	w.script(served)
+	put := request(wire.Put)
+	put.Unhurried = true
+	w.expect(put, "")
+	equal(w, "sent as unhurried", w.attempts[0].Unhurried, true)
 }
 
 func TestAbort(t *testing.T) {

@@ -10,6 +10,12 @@ var packageBugs = []bug{
 		test:    test{"edge/gateway", "TestTheStoreFloorFencesPackages"},
 	},
 	{
+		name: "old-binary-passes-floor-8", promise: check.Fenced,
+		mistake: "A lethe binary or a package that declares no store version passes for a program of its own.",
+		edits:   []edit{{"edge/gateway/packages.go", `return lastUndeclaredBinary`, `return memory.StoreVersion`}},
+		test:    test{"edge/gateway", "TestTheStoreFloorFencesPackages"},
+	},
+	{
 		name: "batch-always-says-part", promise: check.Saved,
 		mistake: "An erase in a batch takes a part of a conversation without saying so.",
 		edits:   []edit{{"edge/gateway/packages.go", `op.Erase != nil && !op.Erase.Part &&`, `op.Erase != nil && op.Erase.Part &&`}},

@@ -19,12 +19,6 @@ var selectionBugs = []bug{
 		test:    test{"store/search", "TestFilter"},
 	},
 	{
-		name: "wide-filter-before-its-floor", promise: check.Fenced,
-		mistake: "A filter with $or is taken while a node of the version before may still get its repeat or its next page.",
-		edits:   []edit{{"store/shard/query/filters.go", `max(needs, filter.Needs())`, `min(needs, filter.Needs())`}},
-		test:    test{"node", "TestAWideFilterNeedsItsFloor"},
-	},
-	{
 		name: "updated-is-created", promise: check.Linearizable,
 		mistake: "A filter on $updated_at goes by a record's first put.",
 		edits:   []edit{{"store/shard/query/scan.go", `Updated: h.UpdatedAt()`, `Updated: h.CreatedAt()`}},

@@ -11,12 +11,6 @@ var shareBugs = []bug{
 		test:    test{"node", "TestAConfinedKeyDoesNotGetTheKeyOfTheHashes"},
 	},
 	{
-		name: "map-withheld-at-floor-6", promise: check.Available,
-		mistake: "A confined key loses the map before the store floor is 7.",
-		edits:   []edit{{"node/handle.go", `Store >= memory.GatewayTenants`, `Store >= 0`}},
-		test:    test{"node", "TestAtFloor6AConfinedKeyKeepsItsMap"},
-	},
-	{
 		name: "every-key-yields", promise: check.Available,
 		mistake: "In a crowd, a key with few connections loses them too.",
 		edits:   []edit{{"io/ration/keys.go", `>= r.keyed`, `>= 0`}},

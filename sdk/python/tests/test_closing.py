@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from langchain_core.runnables import RunnableLambda
 
-from lethe import NeedsFloorError, OwnerClosedError, StaleEpochError
+from lethe import OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
 
 

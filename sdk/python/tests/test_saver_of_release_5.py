@@ -5,6 +5,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Annotated, TypedDict
 
@@ -61,7 +62,8 @@ def store(saver):
     save(saver, on("ana/large"), file=LARGE)
     for thread in "ana/chat", "ana/headless":
         chat().compile(checkpointer=saver).invoke(say("hi"), on(thread))
-    saver.client.erase_namespace("ana", ["checkpoints", "{owner}/headless", "heads"])  # as its prune and a restore do
+    with contextlib.suppress(InvalidRequestError):  # as version 5's prune and a restore do; floor 7 refuses it
+        saver.client.erase_namespace("ana", ["checkpoints", "{owner}/headless", "heads"])
 
     asking(saver, "plain").invoke(say("book it"), by("first", "ana/runs"))
     asking(saver, "plain").invoke(Command(resume="secret"), by("second", "ana/runs"))
@@ -97,9 +99,9 @@ def at_floor(floor, directory, binary):
     return dev(directory, *ONE_NODE, binary=binary)
 
 
-def raise_floor(endpoint):
-    command = ["lethe", "floor", "raise", "--fleet=store", "7", "--evict", "--wait", f"--endpoint={endpoint}"]
-    subprocess.run(command, check=True)
+def raise_floor(endpoint, floor=7, check=True):
+    command = ["lethe", "floor", "raise", "--fleet=store", str(floor), "--evict", "--wait", f"--endpoint={endpoint}"]
+    return subprocess.run(command, check=check).returncode
 
 
 @contextlib.contextmanager
@@ -108,6 +110,8 @@ def stored_by(release, directory, binary="lethe-6"):
     with dev(directory, *ONE_NODE, binary=binary) as cluster:
         subprocess.run([sys.executable, __file__, cluster.endpoints[0], "store"], env=release, check=True)
     with dev(directory, *ONE_NODE) as cluster, saver_on(cluster.endpoints[0], scan_owners=1) as saver:
+        while raise_floor(cluster.endpoints[0], 8, check=False):  # until it has heard of the upgrade
+            time.sleep(0.1)
         yield saver
 
 
@@ -369,8 +373,8 @@ def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, r
     def first_run(_, url):
         subprocess.run([sys.executable, __file__, url, tell_a_secret.__name__], env=release, check=True)
 
-    old = at_floor(6, tmp_path / "old", "lethe-7")
-    with restored(tmp_path, first_run, go_on_and_delete_the_first_run, flags=(), old=old) as saver:
+    first = at_floor(6, tmp_path / "old", "lethe-7")
+    with restored(tmp_path, first_run, go_on_and_delete_the_first_run, flags=(), first=first) as saver:
         assert saver.get_tuple(on("ana/trip")) is None
 
 

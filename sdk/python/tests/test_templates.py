@@ -8,7 +8,7 @@ import pytest
 from conftest import allow_templates
 
 from lethe import InvalidRequestError, Lethe, UnavailableError
-from lethe.langgraph import LetheStore, _registry
+from lethe.langgraph import LetheStore
 
 
 def store_on(client, *templates):

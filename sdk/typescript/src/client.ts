@@ -200,7 +200,6 @@ export class Lethe {
 
   /**
    * Erases all that an owner has, and closes the owner: writes throw OwnerClosedError until `reopenOwner`.
-   * Below store floor 7 it only clears, as the result's `closed` shows.
    */
   eraseOwner(request: t.Erase, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, ERASE).then(noteErase);

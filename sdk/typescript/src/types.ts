@@ -79,7 +79,7 @@ export type Put = Touch & {
   embedding?: Embedding;
   /** Of the same dimensions. A search scores the memory by the best of all. */
   moreEmbeddings?: readonly Embedding[];
-  /** The name of their model, which is kept from store floor 7. */
+  /** The name of their model. */
   embeddingModel?: string;
   /** False leaves the memory out of searches. */
   index?: boolean;
@@ -256,7 +256,7 @@ export interface Erased {
   epoch: number;
   ownerId?: string;
   era?: number;
-  /** Whether a live memory was in its scope. Absent if that is not known, as below store floor 7. */
+  /** Whether a live memory was in its scope. Absent if that is not known. */
   found?: boolean;
   /** Whether the owner is closed after `eraseOwner` or `clearOwner`. */
   closed?: boolean;

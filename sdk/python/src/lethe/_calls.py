@@ -399,7 +399,7 @@ def erase_owner(
 ) -> Plan[Erased]:
     """Erases all that an owner has, and closes the owner: writes raise OwnerClosedError until `reopen_owner`.
 
-    Below store floor 7 it only clears, as the result's `closed` shows. The feed of erases shows the reference.
+    The feed of erases shows the reference.
     """
     return _erase_scope(session, {"owner": owner, "scope": "owner"}, reference, idempotency_key)
 

@@ -163,7 +163,7 @@ class Erased:
     owner_id: str = ""
     era: int = 0
     found: bool | None = None
-    """Whether a live memory was in its scope. None if that is not known, as below store floor 7."""
+    """Whether a live memory was in its scope. None if that is not known."""
     closed: bool = False
     """Whether the owner is closed after `erase_owner` or `clear_owner`."""
 

@@ -2,9 +2,9 @@
 
 import { performance } from "node:perf_hooks";
 import type { Lethe } from "../client.js";
-import { NotFoundError, OverloadedError, UnavailableError } from "../errors.js";
+import { OverloadedError, UnavailableError } from "../errors.js";
 
-const ASK_AGAIN_AFTER_MS = 60_000; // while the cluster is too old to check
+const ASK_AGAIN_AFTER_MS = 60_000; // if the cluster could not check
 
 // When each list is next to be checked. It is kept by client, since some programs make a store for each request.
 const dueByClient = new WeakMap<Lethe, Map<string, number>>();
@@ -40,9 +40,8 @@ export class Registration {
     try {
       checked = await this.#client.checkTemplates(this.#templates, { saver: this.#saver });
     } catch (error) {
-      const isOldGateway = error instanceof NotFoundError;
       const isPassing = error instanceof UnavailableError || error instanceof OverloadedError;
-      if (!isOldGateway && !(isPassing && hasServed)) {
+      if (!isPassing || !hasServed) {
         this.#due.delete(this.#name);
         throw error;
       }

@@ -7,12 +7,12 @@ from weakref import WeakKeyDictionary
 
 from .._client import Lethe
 from .._clock import Validity, elapsed
-from .._errors import NotFoundError, OverloadedError, UnavailableError
+from .._errors import OverloadedError, UnavailableError
 from .._session import Options, Plan
 
 T = TypeVar("T")
 
-_ASK_AGAIN_AFTER = 60  # seconds, while the cluster is too old to check
+_ASK_AGAIN_AFTER = 60  # seconds, if the cluster could not check
 
 # When each list is next to be checked. It is kept by client, since some programs make a store for each request.
 _due: WeakKeyDictionary[Lethe, dict[tuple[tuple[str, ...], bool], float]] = WeakKeyDictionary()
@@ -40,8 +40,6 @@ class Registration:
         body = {"templates": list(templates), "saver": saver}
         try:
             checked = yield from self._client._call("/v1/templates/check", body, _is_checked, Options(new_path=True))
-        except NotFoundError:  # a gateway of store version 6
-            checked = False
         except (UnavailableError, OverloadedError):
             if not has_served:
                 raise

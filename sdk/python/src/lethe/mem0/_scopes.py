@@ -86,18 +86,12 @@ class Scope:
         [ours] = self._ask(nothing)
         return bool(theirs.owner_id == ours.owner_id)
 
-    def filter(self, *, at_floor_6: bool = False) -> Json:
-        """Selects all that it has, and those records of earlier releases whose user_id it has yet to meet.
-
-        Floor 6 has no "$or". The owner then misses what it has saved as a guest, under another name, or else,
-        beside guests of earlier releases, all that it has saved under another name.
-        """
+    def filter(self) -> Json:
+        """Selects all that it has, and those records of earlier releases whose user_id it has yet to meet."""
         by_id, no_guests = {"user_id": self.user_id}, {_GUEST: {"$ne": True}}
         strangers = [name for name, is_owners in self._is_owners_name.items() if not is_owners]
-        if self._is_guest or (at_floor_6 and strangers):
+        if self._is_guest:
             return by_id
-        if at_floor_6:
-            return no_guests
         if not strangers:
             return {"$or": [by_id, no_guests]}
         return {"$or": [by_id, {_GUEST: False}, no_guests | {"user_id": {"$nin": strangers}}]}

@@ -12,7 +12,7 @@ from typing import Any
 from mem0.memory.main import _payload_is_expired
 from pydantic_core import to_jsonable_python
 
-from .._errors import InvalidRequestError, NeedsFloorError, NotFoundError
+from .._errors import InvalidRequestError, NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
@@ -136,10 +136,7 @@ class Vectors:
             return self._by_texts(Search(self.namespace, query=text), top_k, filters)
 
     def _by_texts(self, search: Search, top_k: int, filters: Filters) -> builtins.list[Row]:
-        try:
-            return self._rows(self._best(replace(search, fields=_TEXTS), top_k, filters))
-        except NeedsFloorError:  # during an upgrade the metadata counts too, which is better than no search
-            return self._rows(self._best(search, top_k, filters))
+        return self._rows(self._best(replace(search, fields=_TEXTS), top_k, filters))
 
     def _best(self, search: Search, top_k: int, filters: Filters) -> builtins.list[Memory]:
         """The pages are read in one batch, so that no write shifts them. Most often the first is enough."""
@@ -173,10 +170,7 @@ class Vectors:
                 raise InvalidRequestError(advice)
         while True:
             own = self._scope.filter()
-            try:
-                readings = read(all_of([own, filter_of(rest)]))
-            except NeedsFloorError:
-                readings = read(all_of([self._scope.filter(at_floor_6=True), filter_of(rest)]))
+            readings = read(all_of([own, filter_of(rest)]))
             kept = [[memory for memory in each if self._scope.has(memory.value)] for each in readings]
             if self._scope.filter() == own:  # or else it has met another user_id, whose memories took up room
                 return kept

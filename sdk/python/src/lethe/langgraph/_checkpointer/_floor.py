@@ -5,7 +5,6 @@ from dataclasses import replace
 from typing import Any
 
 from ... import _calls
-from ..._errors import InvalidRequestError, NeedsFloorError
 from ..._operations import EraseKey, Get, Operation
 from ..._session import Options, Plan
 from ._thread import SAVED, Thread
@@ -16,27 +15,11 @@ _OLD_SAVERS_FENCED = 7
 def send_with_parts(thread: Thread, ops: Sequence[Operation]) -> Plan[list[Any]]:
     """Sends a batch whose erases mean a part of the thread."""
     with_parts = [replace(op, part=True) if isinstance(op, EraseKey) else op for op in ops]
-    try:
-        return (yield from _calls.batch(thread.client, thread.owner, with_parts))
-    except InvalidRequestError as error:
-        if not _is_from_gateway_6(error):
-            raise
-    return (yield from _calls.batch(thread.client, thread.owner, ops))
+    return _calls.batch(thread.client, thread.owner, with_parts)
 
 
 def check_may_prune(thread: Thread) -> Plan[None]:
     """The saver of store version 5 takes an emptied checkpoint for a whole one, so none may be served any more."""
     look = {"get": Get(thread.at("marks"), SAVED).body()}
     body = {"owner": thread.owner, "operations": [look], "if_store_floor": _OLD_SAVERS_FENCED}
-    try:
-        yield from thread.client._call("/v1/memories/batch", body, lambda *_: None, Options())
-    except InvalidRequestError as error:
-        if not _is_from_gateway_6(error):
-            raise
-        raise NeedsFloorError(
-            f"a prune needs store floor {_OLD_SAVERS_FENCED}; upgrade the gateways, and raise the floor"
-        ) from error
-
-
-def _is_from_gateway_6(error: InvalidRequestError) -> bool:
-    return "unknown field" in str(error)
+    yield from thread.client._call("/v1/memories/batch", body, lambda *_: None, Options())
