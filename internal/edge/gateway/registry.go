@@ -78,18 +78,17 @@ func (r *registrar) refresh(ctx context.Context) bool {
 }
 
 // judge refuses a list that has a rival, or that misses something which the reader finds stored.
-// It registers any other as the given client, unless that is nil. Below the floor nothing is checked.
+// It registers any other as the given client, unless that is nil. While the floor rises from below
+// the window, the cluster keeps no lists, so only the reader can refuse one.
 func (r *registrar) judge(ctx context.Context, list templates.List, reader sampler, as *client.Client) (checked bool, _ error) {
-	if known := r.latest.Load(); known != nil && (known.belowFloor || known.Has(list)) {
-		return !known.belowFloor, nil
+	if known := r.latest.Load(); known != nil && known.Has(list) {
+		return true, nil
 	}
 	isFresh := r.refresh(context.WithoutCancel(ctx))
 	known := r.latest.Load()
 	switch {
 	case known == nil:
 		return false, errTemplatesUnknown
-	case known.belowFloor:
-		return false, nil
 	case known.Has(list):
 		return true, nil
 	}
@@ -98,6 +97,8 @@ func (r *registrar) judge(ctx context.Context, list templates.List, reader sampl
 	}
 	rival := known.Rival(list)
 	switch {
+	case known.belowFloor:
+		return false, reader.check(ctx, list)
 	case rival == nil && as == nil && !isFresh: // an old copy may lack a rival, so the store must ask again
 		return false, nil
 	case !isFresh:
@@ -137,6 +138,7 @@ func (r *registrar) judgeOwn(ctx context.Context, own Templates, reader sampler)
 		r.ownPassed.Store(true)
 	case err == nil:
 		r.ownUnchecked.Store(true)
+		r.ownRetryAt.Store(int64(host.Elapsed() + templatesLastFor))
 	case errors.Is(err, memory.InvalidRequest): // no outage may undo a refusal
 		r.ownUnchecked.Store(false)
 	case r.ownUnchecked.Load() && errors.Is(err, memory.Unavailable): // a raise must not make it need the control group
@@ -186,9 +188,6 @@ var errOwnTemplatesRefused = memory.Errorf(memory.InvalidRequest,
 func (c *call) checkTemplates(ctx context.Context, body *api.Templates) (any, error) {
 	if c.caller.Confined() && len(c.doors.Templates) > 0 {
 		_ = c.judgeOwn(ctx) // first, or one tenant's list could get the gateway's refused for all tenants
-	}
-	if known := c.registrar.latest.Load(); known != nil && known.belowFloor {
-		c.registrar.refresh(context.WithoutCancel(ctx)) // a store that starts just after the raise must be checked
 	}
 	list := *body
 	list.Confinement = c.caller.Confinement()

@@ -14,7 +14,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from lethe import InvalidRequestError, Lethe
 from lethe.langgraph import LetheSaver, LetheStore
 
-from harness import Cluster, restored, until, within
+from harness import Cluster, binary, restored, until, within
 from verdict import open_bug, promise
 
 HOME = "memories", "coach", "ana"
@@ -30,6 +30,24 @@ def misses_in_silence(store: LetheStore, home: tuple[str, ...] = HOME) -> bool:
         return store.get(home, "k") is None
     except InvalidRequestError:
         return False
+
+
+def upgrade_without_the_target(c: Cluster) -> Callable[[], None]:
+    """The cluster then serves, but keeps no templates until the function that this returns has ended its rise."""
+    c.cli("backup", target := Path("target").absolute())
+    c.stop()
+    away = target.rename("away")
+    target.touch()
+    c.binary = binary()
+    c.start()
+
+    def end_the_rise() -> None:
+        assert c.admin("floor/get", fleet="store")["floor"] == 6
+        target.unlink()
+        away.rename(target)
+        until(lambda: c.admin("floor/get", fleet="store")["floor"] > 6)
+
+    return end_the_rise
 
 
 def test_a_restored_cluster_knows_the_templates_that_placed_its_items(tmp_path: Path) -> None:
@@ -48,12 +66,13 @@ def test_a_restored_cluster_knows_the_templates_that_placed_its_items(tmp_path: 
 
 def test_a_gateway_whose_templates_were_refused_does_not_serve_them_in_an_outage() -> None:
     c = Cluster(version=6, gateway_flags=[f"--langgraph-owner={CHANGED}", "--default-ttl=30d"])
-    c.upgrade()
+    end_the_rise = upgrade_without_the_target(c)
 
     def code() -> str:
         return c.attempt("/store/items/search", {"namespace_prefix": HOME}).code
 
     until(lambda: code() == "ok")
+    end_the_rise()
     c.cli("templates", "allow", FORMER)
     until(lambda: code() == "invalid_request")
     c.nodes[1].send_signal(signal.SIGSTOP)
@@ -87,12 +106,13 @@ def test_templates_that_change_with_the_raise_hide_no_item_in_silence() -> None:
     assert store_on(c, FORMER).get(HOME, "k")
 
 
-@open_bug
 def test_templates_that_change_before_the_raise_hide_no_item_in_silence() -> None:
     c = Cluster(version=6)
     store_on(c, FORMER).put(HOME, "k", {})
-    c.upgrade()
+    end_the_rise = upgrade_without_the_target(c)
     promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
+    assert store_on(c, FORMER).get(HOME, "k")
+    end_the_rise()
 
 
 def test_templates_that_change_under_confined_keys_hide_no_item_in_silence() -> None:
