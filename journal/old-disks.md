@@ -55,4 +55,4 @@ This was found by reading; the simulator had not met it.
 
 A witness cannot know that its node has run from another directory. So each start without one begins a higher **generation** of the store.
 Peers sync it before they answer a rejoin, and all mail passes it on. An outranked store is refused, and rejoins as a new generation.
-A directory from [below the window](../docs/operate/upgrading.md#from-store-floor-1-to-5) always rejoins, since older binaries kept no generations. It begins once all its peers have answered, and can go back unchanged until then.
+A directory from [below the window](../docs/operate/upgrading.md#from-store-floor-1-to-6) always rejoins, since older binaries kept no generations. It begins once all its peers have answered, and can go back unchanged until then.

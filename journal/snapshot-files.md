@@ -133,6 +133,6 @@ Beside the moves, the p99 of a put with a get rose from about 10 ms to between 4
 
 ### Below store floor 5
 
-An older cluster can go back to its binary until [its floor has risen to 5](../docs/operate/upgrading.md#from-store-floor-1-to-5). So the earlier form is used until then, and for a node that has yet to hear of that floor.
+An older cluster can go back to its binary until [its floor has risen to 5](../docs/operate/upgrading.md#from-store-floor-1-to-6). So the earlier form is used until then, and for a node that has yet to hear of that floor.
 The leader sends the shard's [logical state](../docs/internals/rows.md#what-replicas-share) as mail, in chunks of 256 KiB. The replica stages them among its keys, and after the
 switch unpacks them into its tails, on its loop. Such a copy begins anew at each change of leader. The code is in `internal/node/legacy_chunks.go`.

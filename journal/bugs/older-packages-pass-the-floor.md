@@ -13,11 +13,12 @@ Such an erase without `close` counts as version 6 too. That binary's other tools
 
 **Not chosen.** To close only on `"close": true` would have stopped the released packages from closing, in silence.
 
-**Cost.** A program of its own that sends `Lethe-Process` needs a user agent of its own, and a name of another form.
-
-**Left open.** Behind such a proxy, an old package with a `process` name sends only what the manual of `8f6e57b7` tells any program to send. To refuse the one is to refuse the other.
+**What floor 7 could not do.** Behind such a proxy, an old package with a `process` name sends only what the manual of `8f6e57b7` tells any program to send.
 Likewise, a recording server got the same bytes from the `lethe mcp` of versions 6 and 7 for a get, a list and a search, apart from the timeout. Version 7's must be served at floor 7.
-So both wait for store version 8, whose floor can refuse every `lethe` binary that declares no version, and demand one beside `Lethe-Process`.
 
-**Tests.** `test_the_store_floor_fences_just_the_older_packages` and `test_no_released_mcp_closes_its_owner` run each release from the history. The asynchronous clients of versions 1 to 4 need aiohttp, and were run once by hand. `TestAnOldPackageIsKnownByItsHeaders` has their user agent.
-`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` has the proxy. `test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name` and `test_the_store_floor_fences_every_tool_of_an_old_mcp` show what is left, and are expected to fail.
+**Fix in version 8.** Any caller of `/v1/` with `Lethe-Process`, a bare content type and no store version counts as version 7. So it holds up the raise to 8 under its name, and is refused after it. Until that raise both are still served.
+
+**Cost.** A program of its own that sends `Lethe-Process` must add `; charset=utf-8` to its content type, which every gateway has taken. To demand a store version of it would have fenced it again at each raise.
+
+**Tests.** `test_the_store_floor_fences_just_the_older_packages`, `test_the_store_floor_fences_every_older_binary` and `test_no_released_mcp_closes_its_owner` run each release from the history. The asynchronous clients of versions 1 to 4 need aiohttp, and were run once by hand. `TestAnOldPackageIsKnownByItsHeaders` has their user agent.
+`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` and `test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name` have the proxy.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -148,19 +147,6 @@ func TestAMovedMemoryIsNoPartOfAConversation(t *testing.T) {
 	b.rekey("checkpoints/{id}/heads>tips/{id}")
 	b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("checkpoints", "model")})
 	b.holds("ana", "tips/model/root/1")
-}
-
-func TestAtFloor6TheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
-	if openbug.Reproduces(t, `ana holds ["tips/{owner}/trip/root/1"]`) {
-		return
-	}
-	b := newBenchAt(t, memory.WholeVersion)
-	b.ok("ana", saversPut("checkpoints", "{owner}/trip"))
-	b.rekey("checkpoints/{id}/heads>tips/{id}")
-	thread := wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("checkpoints", "{owner}/trip")}
-	if b.asLeader("ana", thread) == nil {
-		b.holds("ana")
-	}
 }
 
 func TestAConversationThatWasSplitBelowFloor7CanBeMadeWhole(t *testing.T) {

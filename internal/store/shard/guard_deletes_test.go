@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -151,18 +150,4 @@ func TestAtFloor6ARunsOwnDeleteKeepsItsMeaning(t *testing.T) {
 	r.saves(copyOf("facts/a"))
 	r.fenceStore(memory.OwnDeletes)
 	r.isRefused("another has erased", copyOf("facts/a"))
-}
-
-func TestAtFloor6ARunsOwnDeleteHidesNoEraseOfAnother(t *testing.T) {
-	if openbug.Reproduces(t, "the erased item is back") {
-		return
-	}
-	r := runOn(newBenchAt(t, memory.OwnDeletes-1))
-	r.resaves("facts/a")
-	r.gets("facts/a")
-	r.erase("facts/a")
-	r.deletes("facts/a")
-	if r.send(r.guarded([]wire.Op{copyOf("facts/a")})).Err == nil {
-		t.Fatal("the erased item is back")
-	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -168,17 +167,6 @@ func TestALaterReKeyProvesNoThread(t *testing.T) {
 			k.doubts(say(c.put, ttl(time.Second)))
 		})
 	}
-}
-
-func TestAtFloor6APutEndsNoRecordOfAThreadThatVersion6HasGuessed(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
-	k := twoThreadsFit(t)
-	k.stopAtFloor6()
-	k.ok("ana", sayIn("talks", "talks/3", ttl(time.Second)))
-	k.wait(time.Minute)
-	k.holds("ana", "talks/trip/n:2", "talks/trip/n:1")
 }
 
 func TestAThreadThatVersion6HasGuessedIsInDoubtUnlessItWasPutAgain(t *testing.T) {

@@ -241,7 +241,11 @@ class Cluster:
     def erase(self, owner: str, path: str = "") -> Any:
         """Erases a key, or else clears the owner, and returns the receipt."""
         scope: Json = {"scope": "key", **name(path)} if path else {"scope": "owner"}
-        if not path and self.binary in (binary(), binary(7), binary(FIRST_OF_7)):  # the erase of a release up to 6 always clears
+        if not path and self.binary in (
+            binary(),
+            binary(7),
+            binary(FIRST_OF_7),
+        ):  # the erase of a release up to 6 always clears
             scope["close"] = False
         return self.call("/v1/erase", {"owner": owner, **scope}).get("receipt")
 

@@ -11,10 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import ENV, ROOT, Cluster, binary, end, record, until, within
-from verdict import open_bug, promise
+from harness import ENV, FIRST_OF_7, ROOT, Cluster, Release, binary, end, record, until, within
+from verdict import promise
 
-OLD_VERSIONS = [1, 2, 3, 4, 5, 6]
+BEFORE_7: list[Release] = [1, 2, 3, 4, 5, 6]
+RELEASES = [*BEFORE_7, FIRST_OF_7, 7]
 
 PYTHON = """
 import sys, lethe
@@ -33,7 +34,13 @@ process.exit(0);
 """
 
 
-def unpack_packages(version: int) -> Path:
+def at_floor_7() -> Cluster:
+    c = Cluster(version=7)
+    c.upgrade()
+    return c
+
+
+def unpack_packages(version: Release) -> Path:
     releases = (ROOT / "docs/operate/upgrading.md").read_text()
     commit = re.findall(rf"^\| {version} \| `(\w+)`", releases, re.MULTILINE)[0]
     archive = subprocess.check_output(["git", "archive", commit, "sdk"], cwd=ROOT)
@@ -79,27 +86,29 @@ def gets(sdk: Path, url: str) -> list[str]:
     return said.split()
 
 
-@pytest.mark.parametrize("version", [*OLD_VERSIONS, 7])
-def test_the_store_floor_fences_just_the_older_packages(version: int) -> None:
-    c = Cluster()
+@pytest.mark.parametrize("version", RELEASES)
+def test_the_store_floor_fences_just_the_older_packages(version: Release) -> None:
+    c, sdk = at_floor_7(), unpack_packages(version)
     c.put("ana", "note", "private")
-    sdk = unpack_packages(version)
-    want = "BelowFloorError" if version in OLD_VERSIONS else "private"
-    for url in c.url, proxy_to(c):
-        got = gets(sdk, url)
-        promise(got == [want, want], f"the packages of version {version} got {got} from {url}")
+
+    def check(want: str) -> None:
+        for url in c.url, proxy_to(c):
+            got = gets(sdk, url)
+            promise(got == [want, want], f"the packages of version {version} got {got} from {url}")
+
+    check("BelowFloorError" if version in BEFORE_7 else "private")
+    c.raise_store_floor(8)
+    check("BelowFloorError")
 
 
-@pytest.mark.parametrize("version", [4, 6, 7])
-def test_a_proxy_that_sets_the_user_agent_hides_no_old_package(version: int) -> None:
-    c = Cluster()
+@pytest.mark.parametrize("version", [4, 6, FIRST_OF_7])
+def test_a_proxy_that_sets_the_user_agent_hides_no_old_package(version: Release) -> None:
+    c = at_floor_7() if version in BEFORE_7 else Cluster()
     c.put("ana", "note", "private")
     got = gets(unpack_packages(version), proxy_to(c, user_agent="edge-proxy"))
-    want = "BelowFloorError" if version in OLD_VERSIONS else "private"
-    promise(got == [want, want], f"the packages of version {version} got {got}")
+    promise(got == ["BelowFloorError"] * 2, f"the packages of version {version} got {got}")
 
 
-@open_bug
 def test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name() -> None:
     c = Cluster()
     c.put("ana", "note", "private")
@@ -110,7 +119,7 @@ def test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name() -> No
     promise(got != "private", "the package of version 6 is served")
 
 
-def call_tool(c: Cluster, version: int, tool: str) -> str:
+def call_tool(c: Cluster, version: Release | None, tool: str) -> str:
     command = [binary(version), "mcp", "--owner=ana", "--forget-all", f"--endpoint={c.url}"]
     hello = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
     with subprocess.Popen(command, env=ENV, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as mcp:
@@ -128,35 +137,38 @@ def call_tool(c: Cluster, version: int, tool: str) -> str:
 
 
 def test_no_released_mcp_closes_its_owner() -> None:
-    c = Cluster()
-    for version in *OLD_VERSIONS, 7:
+    c = at_floor_7()
+    for version in RELEASES:
         c.put("ana", "note")
         answer = call_tool(c, version, "forget_all_memories")
         forgotten = c.get("ana", "note") is None
-        promise(forgotten == (version == 7), f"version {version} answers {answer}")
-        assert forgotten or "install version 0.7" in answer
+        promise(forgotten == (version not in BEFORE_7), f"version {version} answers {answer}")
+        assert forgotten or "install version 0.8" in answer
     c.put("ana", "note")
 
-    c.binary = binary(7)
+    c.binary = binary(FIRST_OF_7)
     c.cli("erase", "--owner=ana", "--all")
     assert c.insist("/v1/memories/put", {"owner": "ana", **record("note")}).code == "owner_closed"
 
 
-@open_bug
-def test_the_store_floor_fences_every_tool_of_an_old_mcp() -> None:
+def test_the_store_floor_fences_every_older_binary() -> None:
     c = Cluster()
     c.put("ana", "note", {"text": "private"})
-    assert "private" in call_tool(c, 7, "list_memories")
-    promise("private" not in call_tool(c, 6, "list_memories"), "the mcp of version 6 is served")
+    assert "private" in call_tool(c, None, "list_memories")
+    for version in RELEASES:
+        promise("install version 0.8" in call_tool(c, version, "list_memories"), f"the mcp of {version} is served")
+        c.binary = binary(version)
+        promise("below_floor" in c.try_cli("list", "--owner=ana").stderr, f"the command line of {version} is served")
 
 
-def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
-    c, target = Cluster(version=5), Path("target").absolute()
+@pytest.mark.parametrize("to", [6, 7])
+def test_the_straight_rise_goes_past_a_raise_that_is_fencing(to: int) -> None:
+    c, target = Cluster(version=to - 1), Path("target").absolute()
     c.cli("backup", target)
-    c.upgrade(6)
+    c.upgrade(to)
     away = target.rename("away")
     target.touch()  # so the raise cannot end
-    until(lambda: c.attempt("/v1/admin/floor/raise", {"fleet": "store", "version": 6}).code == "ok")
+    until(lambda: c.attempt("/v1/admin/floor/raise", {"fleet": "store", "version": to}).code == "ok")
     until(lambda: c.admin("floor/get", fleet="store")["state"] == "fencing")
     c.stop()
 
@@ -164,12 +176,13 @@ def test_the_straight_rise_goes_past_a_raise_that_is_fencing() -> None:
     away.rename(target)
     c.binary = binary()
     c.start()
-    until(lambda: c.admin("floor/get", fleet="store")["floor"] > 5)
+    until(lambda: c.admin("floor/get", fleet="store")["floor"] >= to)
     promise(within(60, lambda: c.admin("floor/get", fleet="store")["floor"] == 8), "the floor stays below 8")
 
 
 def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
-    c = Cluster("--memory-mb=1024")
+    c = Cluster("--memory-mb=1024", version=7)  # at floor 8 they all stop earlier
+    c.upgrade()
     # 11 MB: less than this build writes back, and more than the older ones can hold.
     values = {(f"user-{owner}", f"k{key}"): f"{owner}/{key}" + "x" * 9000 for owner in range(40) for key in range(30)}
     for owner in sorted({owner for owner, _ in values}):
@@ -178,7 +191,7 @@ def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
     segments = sorted(c.folder(1).glob("store/*.seg"))
     assert not segments, "an owner was written back, whose root would stop the older binary"
 
-    for version in OLD_VERSIONS:
+    for version in BEFORE_7:
         c.binary, c.node_flags = binary(version), ("--memory-mb=128",)
         c.start_node(1)
         assert c.nodes[1].wait(60) != 0

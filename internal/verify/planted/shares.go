@@ -7,7 +7,7 @@ var shareBugs = []bug{
 	{
 		name: "tenant-gets-the-map", promise: check.Available,
 		mistake: "A confined key is given the key of the hashes.",
-		edits:   []edit{{"node/handle.go", `case from.Confined() && view`, `case false && view`}},
+		edits:   []edit{{"node/handle.go", `case from.Confined():`, `case false:`}},
 		test:    test{"node", "TestAConfinedKeyDoesNotGetTheKeyOfTheHashes"},
 	},
 	{

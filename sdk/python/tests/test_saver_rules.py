@@ -708,7 +708,7 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
         graphs = {each: chat(channel=each).compile(checkpointer=saver) for each in channels}
         return [texts(graphs[each].invoke(say(text), by(run, f"{name}/{each}")))[::2] for each in channels]
 
-    with first or dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
+    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
         for name in "ana", "bea", "cy":
             turn(secret := "secret " * 50, name, name)
         turn("kept", "later", "cy")
@@ -729,7 +729,7 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
 def restored(tmp_path, before_backup, after_backup, flags=("--no-increments",), first=None):
     """Each takes a saver and its endpoint. It gives a saver on the restored cluster."""
     one = "--nodes=1", "--shards=1"
-    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
+    with first or dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
         before_backup(saver, old.endpoints[0])
         lethe(old, "backup", *flags, tmp_path / "backups")
         after_backup(saver, old.endpoints[0])
