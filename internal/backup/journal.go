@@ -241,11 +241,11 @@ func (s *Shipment) Finish(b Bucket) error {
 	if s.Present != nil {
 		end.Shipped = s.Present()
 	}
-	puts := []func() error{func() error { return putOnReserve(b, s.markName(s.Last), end) }}
+	var puts []func() error
 	if s.Early {
 		puts = append(puts, func() error { return s.putRun(b, true) })
 	}
-	err := together(b, puts...)
+	err := together(b, append(puts, func() error { return putOnReserve(b, s.markName(s.Last), end) })...)
 	if err == nil && !s.found.adopted {
 		err = putJSON(b, s.flagName(adoptedFormat), true)
 	}
