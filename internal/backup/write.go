@@ -51,9 +51,15 @@ func NewWriter(backup memory.Time, r packed.Reader, compiled *barrier.Rules, rul
 	}
 }
 
-// Step writes up to so many chunks, and reports whether they were the last. Each takes several requests in a row,
+// A Stride bounds a step, which has at least one chunk. It takes no further one that would likely pass the bytes.
+type Stride struct {
+	Chunks int
+	Bytes  uint64 // as they are sent
+}
+
+// Step writes some chunks, and reports whether they were the last. Each takes several requests in a row,
 // so they go side by side. After an error the Writer is of no more use. The part counts only if the snapshot closes well.
-func (w *Writer) Step(b Bucket, chunks int) (done bool, err error) {
+func (w *Writer) Step(b Bucket, most Stride) (done bool, err error) {
 	if len(w.index.Chunks) == 0 { // or each try of a cluster that has lost the target would leave a placeholder
 		if err := w.fence.check(b); err != nil {
 			return false, err
@@ -61,7 +67,7 @@ func (w *Writer) Step(b Bucket, chunks int) (done bool, err error) {
 	}
 	w.began = true
 	var creations []func() error
-	for !done && len(creations) < chunks {
+	for limit, full := w.Part.Bytes+most.Bytes, false; !done && !full; {
 		w.chunk = w.chunk[:0]
 		if done = w.fill(); w.view.Err() != nil {
 			return false, w.view.Err()
@@ -72,6 +78,7 @@ func (w *Writer) Step(b Bucket, chunks int) (done bool, err error) {
 			w.Part.Bytes += uint64(len(object))
 			w.index.Chunks = append(w.index.Chunks, w.last)
 			creations = append(creations, func() error { return w.fence.create(b, name, object) })
+			full = len(creations) >= most.Chunks || w.Part.Bytes+uint64(len(object)) > limit
 		}
 	}
 	err = together(b, creations...)

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -17,7 +19,7 @@ import (
 // A farTarget makes the calls that go side by side last to first, and counts the chunks among them.
 type farTarget struct {
 	backup.Bucket
-	carry  func() // a chunk over the link that they share
+	carry  func(bytes int) // a chunk over the link that they share
 	chunks int
 	atOnce []int
 }
@@ -25,7 +27,7 @@ type farTarget struct {
 func (f *farTarget) Swap(name string, old, data []byte) error {
 	if isChunk := old != nil && strings.HasPrefix(path.Base(name), "0000"); isChunk {
 		f.chunks++
-		f.carry()
+		f.carry(len(data))
 	}
 	return f.Bucket.Swap(name, old, data)
 }
@@ -55,7 +57,7 @@ func expectSteps(t *testing.T, cacheMB int64, chunkTakes time.Duration, want ...
 	for i := range records {
 		c.do(putOfSize(fmt.Sprint(i), 700<<10))
 	}
-	target := &farTarget{Bucket: membucket.Bucket{}, carry: func() { c.wait(chunkTakes) }}
+	target := &farTarget{Bucket: membucket.Bucket{}, carry: func(int) { c.wait(chunkTakes) }}
 	c.bucket = target
 	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
 	c.until("the backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
@@ -77,4 +79,25 @@ func TestABackupSendsAsManyChunksAtOnceAsItsNodeHasRoomFor(t *testing.T) {
 func TestABackupSendsFewChunksAtOnceOverASlowLink(t *testing.T) {
 	expectSteps(t, 400, 4*time.Second, 1, 2, 2)
 	expectSteps(t, 400, 12*time.Second, 1, 1, 1)
+}
+
+func TestAChunkThatCompressesWellSendsNoCrowdOverASlowLink(t *testing.T) {
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.DigestEvery, cfg.CacheBytes = time.Hour, 400<<20 })
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 525<<10)
+	for i := range 15 {
+		op := putOfSize(fmt.Sprint(i), 700<<10)
+		if i < 12 { // the newest three are the first chunk
+			_, _ = random.Read(noise)
+			op.Value = []byte(`"` + base64.StdEncoding.EncodeToString(noise) + `"`)
+		}
+		c.do(op)
+	}
+	const bytesPerSecond = 200 << 10
+	target := &farTarget{Bucket: membucket.Bucket{}, carry: func(bytes int) { c.wait(time.Duration(bytes) * time.Second / bytesPerSecond) }}
+	c.bucket = target
+	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+	c.until("the backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
+	if slices.Max(target.atOnce) > 1 {
+		t.Errorf("the steps had %v chunks, though each but the first takes about 8 s", target.atOnce)
+	}
 }

@@ -12,3 +12,15 @@
 **Cost.** A part of several chunks may take one more step.
 
 **Test.** `TestABackupSendsFewChunksAtOnceOverASlowLink`.
+
+## Again, with rows that compress unevenly
+
+**Found by** a tester of the core, who read that fix. `623c70bf` has it.
+
+**How it showed.** The newest 2 MB of a shard were repeated text, and 14 MB more were noise. Over 300 KB a second no backup was complete after 200 s. `8f6e57b7` took 94 s.
+
+**Cause.** The pace was counted in chunks. The first was a few kilobytes once compressed, so the second step sent eight large ones, in each try.
+
+**Fix.** The pace is counted in the bytes that were sent.
+
+**Test.** `TestAChunkThatCompressesWellSendsNoCrowdOverASlowLink`.

@@ -18,7 +18,7 @@ const (
 	restoringAtOnce = 4
 	// A step of a backup holds a chunk for each so many bytes of the node's caches.
 	cachePerChunk, mostChunks = 48 << 20, 8
-	// Its chunks share the link, and a target's call fails after 30 s. So it has only as many as take this long.
+	// Its chunks share the link, and a target's call fails after 30 s. So it has only as many bytes as take this long.
 	longestStep = 10 * time.Second
 )
 
@@ -32,6 +32,7 @@ type copyJob struct {
 	of       *Replica
 	term     uint64
 	snapshot packed.Snapshot // nil in a restore
+	sent     uint64          // before the step under way
 }
 
 // startCopying starts the shard's job, if it has one and the node has room.
@@ -59,7 +60,6 @@ func (r *Replica) startJob(now time.Duration, newJob func(*shard.State, packed.R
 		job.snapshot = r.snapshot()
 	}
 	job.Job = newJob(r.shard.State(), job.snapshot, k.cfg.Random.Uint64())
-	job.Chunks = 1
 	r.copying, k.copying = true, k.copying+1
 	job.step(now)
 }
@@ -113,11 +113,11 @@ func (job *copyJob) step(began time.Duration) {
 	})
 }
 
-// resize sets the chunks of the next step by the time that the last one took.
+// resize sets the next step by the pace of the last one. It goes by bytes, since chunks compress unevenly.
 func (job *copyJob) resize(took time.Duration) {
-	inTime := int64(job.Chunks) * int64(longestStep) / int64(max(took, 1))
-	inMemory := job.of.keeper.cfg.CacheBytes / cachePerChunk
-	job.Chunks = int(max(min(inTime, inMemory, mostChunks), 1))
+	job.Stride.Chunks = int(min(job.of.keeper.cfg.CacheBytes/cachePerChunk, mostChunks))
+	job.Stride.Bytes = (job.Sent() - job.sent) * uint64(longestStep) / uint64(max(took, 1))
+	job.sent = job.Sent()
 }
 
 // roomCheck returns what keeps the job from the target's reserve.

@@ -189,7 +189,7 @@ type Job struct {
 	Location string
 	// Patches is zero unless the job is a patch, which stands in for the changes up to that time.
 	Patches memory.Time
-	Chunks  int // that a step of a backup may hold in memory, if more than one
+	Stride  backup.Stride // of a backup's next step
 
 	stamp   backupChange
 	problem string
@@ -256,13 +256,16 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 		change.Loaded, change.Parted, change.items = &load.Next, load.Parted, load.Items
 		return change.entry(), load.Next.Done, err
 	}
-	done, err := job.writer.Step(b, max(job.Chunks, 1))
+	done, err := job.writer.Step(b, job.Stride)
 	if !done || job.Patches != 0 {
 		return nil, done, err
 	}
 	change.Part, change.After = &job.writer.Part, job.after
 	return change.entry(), true, err
 }
+
+// Sent returns the bytes of a backup's chunks so far.
+func (job *Job) Sent() uint64 { return job.writer.Part.Bytes }
 
 // Publish lets restores begin from a patch that is done. Its snapshot must have closed without an error.
 func (job *Job) Publish(b backup.Bucket) error { return job.writer.Publish(b) }
