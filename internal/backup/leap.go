@@ -35,7 +35,7 @@ func UndoLeap(b Bucket, plan *wire.RestorePlan, present memory.Time) error {
 const soundAfterLeapBegins = 30 * time.Second
 
 // beforeLeap returns a backup, and the time until which a restore may take its increments though the clocks have leapt since.
-// That is zero if there is no leap, or no increment to take. A backup of zero is the newest.
+// That is zero if there is no increment to take. A backup of zero is the newest.
 func beforeLeap(b Bucket, backup memory.Time, last pulse, present memory.Time) (_, until memory.Time, _ error) {
 	chosen := backup
 	if backup == 0 {
@@ -47,16 +47,19 @@ func beforeLeap(b Bucket, backup memory.Time, last pulse, present memory.Time) (
 			return 0, 0, err
 		}
 	}
-	first := slices.IndexFunc(last.Leaps, func(l wire.Leap) bool { return l.To > chosen })
 	m, err := getOne[manifest](b, backupPrefix(chosen)+manifestName)
 	switch {
-	case first < 0 || unusable(err): // the plan names the damage
+	case unusable(err): // the plan names the damage
 		return backup, 0, nil
 	case err != nil:
 		return 0, 0, err
 	}
 	// The notes from after the leap will be dated to the present, and must still follow the last write that is taken.
-	until = min(last.Leaps[first].From.Add(soundAfterLeapBegins), present-1)
+	until = present - 1
+	// The target may have heard of no leap, as S3 refuses the requests of wrong clocks.
+	if first := slices.IndexFunc(last.Leaps, func(l wire.Leap) bool { return l.To > chosen }); first >= 0 {
+		until = min(until, last.Leaps[first].From.Add(soundAfterLeapBegins))
+	}
 	increments, err := b.List(incrementsPrefix(chosen, m.Stream))
 	if len(increments) == 0 || until < m.end() {
 		return chosen, 0, err

@@ -135,6 +135,17 @@ func TestARestoreSoonAfterALeapKeepsOutWhatWasShortenedSince(t *testing.T) {
 	c.expect("ended", 0)
 }
 
+func TestARestoreHasTheIncrementsThoughTheTargetHasHeardOfNoLeap(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	lost.do(put("since", year))
+	lost.wait(3 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(time.Minute)
+	c.restoreFrom(target, lost.backups()[0].Time, dawn.Add(lost.now))
+	c.expect("since", 1)
+}
+
 func (c *cluster) stopFor(d time.Duration) {
 	c.members[0].kill()
 	c.now += d
