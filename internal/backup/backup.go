@@ -24,6 +24,7 @@
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/wanted       goes first if the backup is given up on a full target
 //	backups/TIME/SHARD-TIME/index        written after its chunks
+//	backups/TIME/escort-key-STREAM       opens the records that have gone with erases, until the next backup began
 //	backups/TIME/manifest                written after its parts
 //	backups/TIME/increments-STREAM/      the writes until the next backup began, in:
 //	    node-ID/TIME-NONCE               a parcel, with increments of all the shards that a node leads

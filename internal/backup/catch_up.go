@@ -108,7 +108,33 @@ func (c *CatchUp) Row(row *barrier.Row) (corrections []Note) {
 		return nil
 	}
 	live.CutTo(&record)
+	return c.correct(&record, scopes)
+}
 
+// Adopt follows the last Row, and stores the records of an escort that were written after a time and have lived on.
+// The newest escort comes first. It returns their corrections.
+func (c *CatchUp) Adopt(escort *Escort, lostAfter memory.Time) (corrections []Note, _ error) {
+	h, chapter := c.history, &c.history.chapters[0]
+	records, err := escort.records()
+	for i := 0; i < len(records) && err == nil; i++ {
+		record := &records[i]
+		if record.UpdatedAt <= lostAfter || h.erased(record, chapter) {
+			continue
+		}
+		deadlines, scopes := h.spanOf(record), h.scopesOf(record, chapter)
+		if deadlines.from = h.after(escort.Time); chapter.deadlines != nil {
+			h.live(&deadlines, chapter, scopes)
+			deadlines.give(record)
+		}
+		if c.owner.AdoptLost(record) {
+			corrections = append(corrections, c.correct(record, scopes)...)
+		}
+	}
+	return corrections, err
+}
+
+func (c *CatchUp) correct(record *barrier.Carried, scopes []memory.Hash) (corrections []Note) {
+	o, h := c.owner, c.history
 	for _, scope := range scopes {
 		if !slices.ContainsFunc(c.sparing, func(n Note) bool { return n.Scope == scope }) {
 			continue

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -39,6 +40,7 @@ func (t tie) ending() ending { return t.firm.orSooner(t.ends) }
 // A span is the deadlines that a record has by some note.
 type span struct {
 	backedUp barrier.Carried
+	from     int // it reflects the notes before this one
 	thread   tie // the one in its backup, whether or not it is still there
 
 	own     ending
@@ -71,6 +73,11 @@ func (h *history) spanOf(record *barrier.Carried) span {
 	return s
 }
 
+// after returns the first note that an escort of that time does not reflect.
+func (h *history) after(t memory.Time) int {
+	return sort.Search(len(h.notes), func(i int) bool { return h.notes[i].Time > t })
+}
+
 // ending leaves out the sources.
 func (s *span) ending() ending {
 	e := s.own
@@ -87,8 +94,9 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 		own = append(own, c.deadlines[scope]...)
 	}
 	slices.Sort(own)
-	from := 0
-	for _, next := range append(own, len(h.notes)) {
+	from := s.from
+	reflected, _ := slices.BinarySearch(own, from)
+	for _, next := range append(own[reflected:], len(h.notes)) {
 		for i := range s.ties {
 			s.ties[i] = h.follow(c, stretch{s.ties[i], from, next})
 		}

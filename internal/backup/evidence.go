@@ -75,7 +75,20 @@ func (j *journals) checkAdopted(shard wire.GroupID) error {
 }
 
 // One fetch takes so many runs at most, and stops at the run that brings so many notes.
-const fetchedRuns, fetchedNotes = 256, 8192
+const firstFetchedRuns, fetchedRuns, fetchedNotes = 32, 256, 8192
+
+// nextFetch returns how many runs like these fit in memory, since their names do not show the size of their escorts.
+func nextFetch(contents [][]Note) (runs int) {
+	bytes := 1
+	for _, content := range contents {
+		for i := range content {
+			if e := content[i].Escort; e != nil {
+				bytes += len(e.Sealed)
+			}
+		}
+	}
+	return min(max(escortBytes*len(contents)/bytes, 1), fetchedRuns)
+}
 
 // family visits the notes after a position, and those of every shard that has
 // been split off since.
@@ -110,9 +123,9 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 	end, isCut := j.cut[after.Shard]
 	have := after.Note
 	var unmarked []numberedNote
-	for len(runs) > 0 {
+	for most := firstFetchedRuns; len(runs) > 0; {
 		var names []string
-		for i := 0; i < min(len(runs), fetchedRuns) && runs[i].first <= have+fetchedNotes; i++ {
+		for i := 0; i < min(len(runs), most) && runs[i].first <= have+fetchedNotes; i++ {
 			names = append(names, runs[i].name)
 		}
 		contents, err := getJSON[[]Note](j.bucket, names...)
@@ -121,6 +134,7 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 		} else if err != nil {
 			return err
 		}
+		most = nextFetch(contents)
 		for i, content := range contents {
 			fresh := runs[i].last - have
 			if uint64(len(content)) < fresh {
@@ -128,7 +142,9 @@ func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) 
 			}
 			for _, note := range content[len(content)-int(fresh):] {
 				note.bringUnder(j.ceiling)
-				note.restores = j.restores
+				if note.restores = j.restores; note.Escort != nil {
+					note.Escort.run = names[i]
+				}
 				switch have++; {
 				case isCut && have > end, have <= beyond, void.has(have):
 				case !isCut && have > mark && j.arrivals != nil:

@@ -26,6 +26,8 @@ type item struct {
 	scope    memory.Hash
 	imported erase.Imported
 	sealed   []byte
+
+	escorted bool // its record has come with an erase; that is not stored
 }
 
 type itemKind uint8

@@ -10,11 +10,12 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/purge"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Note is something that happened in a shard, and that its earlier backups do
-// not show. Those about records hold no names and no content.
+// not show. Those about records hold no names and no content, but for a sealed Escort.
 type Note struct {
 	Time memory.Time `json:"time"`
 
@@ -47,6 +48,12 @@ type Note struct {
 	// Anew says that the record has no ancestors but those.
 	Anew bool `json:"anew,omitzero"`
 
+	// From store floor 8, an erase has what the feed shows of it. At the target it may have an Escort.
+	Erasure *wire.ErasureFacts `json:"erasure,omitzero"`
+	Escort  *Escort            `json:"escort,omitzero"`
+	// Purged, likewise, is the shard's ledger after a node has confirmed a purge. Only a repair reads it.
+	Purged *purge.Ledger `json:"purged,omitzero"`
+
 	// Marks are those that an order has brought. Like an Era, they concern the whole shard.
 	Marks wire.Marks `json:"marks,omitempty"`
 
@@ -69,7 +76,7 @@ func (n *Note) Joins() bool { return n.Lifetime != memory.Hash{} && n.Deadline =
 
 // IsAboutAnOwner is false for a note that concerns a whole range.
 func (n *Note) IsAboutAnOwner() bool {
-	return n.Era == nil && n.Marks == nil && n.Reach == nil && n.Fork == nil
+	return n.Era == nil && n.Marks == nil && n.Reach == nil && n.Fork == nil && n.Purged == nil
 }
 
 // standsInForAWrite reports whether the note bears on rows only in a restore that lacks the write which left it.
@@ -130,7 +137,9 @@ type Shipment struct {
 	Hurried bool
 	Early   bool               // its notes go ahead of increments that its mark waits for
 	Present func() memory.Time // dates its mark, unless it is nil
-	found   tail               // before it was shipped
+	Random  func([]byte)       // for the key of its escorts
+	escorts escorts
+	found   tail // before it was shipped
 }
 
 // maxShipment bounds the notes that are read or deleted one by one, on the node's loop.

@@ -83,6 +83,7 @@ func (n *Note) bringUnder(ceiling wire.Ceiling) {
 	if ceiling.At == 0 {
 		return
 	}
+	n.Escort = nil // whose records have the wrong clocks' times
 	ahead := leaptBy(ceiling.Leaps, n.Time)
 	back := func(deadline memory.Time) memory.Time {
 		if deadline == 0 || deadline == memory.UntilErased {

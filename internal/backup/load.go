@@ -193,12 +193,12 @@ func (l *Loader) openRoute(planned wire.PlannedReach) error {
 		return err
 	}
 	places := wire.Range{First: max(l.places.First, r.Range.First), Last: min(l.places.Last, r.Range.Last)}
-	if l.plan.Reach != nil && !begun {
+	if (l.plan.Reach != nil || l.plan.Escorts) && !begun {
 		// All owners of the routes before are whole, so no later try goes back to one of those.
 		binary.BigEndian.PutUint32(next.Place[:], places.First)
 		clear(next.Place[4:])
 		next.Tally, next.Reach, next.Lack = l.tally, r.Reach, wire.WithLack(next.Lack, r.lack(planned.Until))
-		l.load.Parted = append(l.load.Parted, Note{Reach: &wire.Reach{Range: places, Until: r.Until}})
+		l.load.Parted = append(l.load.Parted, Note{Reach: &wire.Reach{Range: places, Until: r.Until, Escorts: l.plan.Escorts}})
 	}
 	l.part = &partReader{route: r, places: places, index: idx}
 	l.part.chunk = sort.Search(len(idx.Chunks), func(i int) bool { return !l.before(idx.Chunks[i]) })
@@ -214,6 +214,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 	if err := l.source.gather(p.index.After, &p.notes); err != nil {
 		return err
 	}
+	p.rewind.escorts = slices.DeleteFunc(p.notes.escorts, func(e placedEscort) bool { return !l.wantsEscort(p.route, &e) })
 	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
 	for _, note := range append(withFirstEra(p.part, p.index.Rules, p.notes.general), last) {
 		if note.Era != nil {
@@ -228,7 +229,9 @@ func (l *Loader) readNotes(from memory.Hash) error {
 }
 
 func (l *Loader) nextChange(p *partReader) (err error) {
-	if len(p.rewind.changes) == 0 {
+	if len(p.rewind.escorts) > 0 {
+		err = l.nextEscort(p)
+	} else if len(p.rewind.changes) == 0 {
 		err = p.rewind.openLeg(l.source.bucket, func(place memory.Hash) bool { return p.notes.wants(place) && p.notes.covers(place) })
 	} else if ch := p.rewind.next(); p.notes.covers(ch.item.place) {
 		err = l.takeChange(p, &ch)
@@ -325,7 +328,14 @@ func (l *Loader) admit(o *owner, it *item, written memory.Time, tally *wire.Tall
 		return false
 	}
 	thread, deadlines := record.ExpiresWith, o.spanOf(record)
+	if it.escorted {
+		deadlines.from = o.after(written - 1)
+	}
 	if !o.prove(record, written, pauses, &deadlines, tally) {
+		return false
+	}
+	if !o.isNewest(it) {
+		tally.Restored--
 		return false
 	}
 	if thread != nil && !l.Version5 {

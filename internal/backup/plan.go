@@ -79,6 +79,7 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 			}
 		}
 	}
+	plan.Escorts = until == Latest && plan.Fences.Store >= memory.EscortedErases
 	if err := s.planReach(plan, increments); err != nil {
 		return nil, nil, err
 	}

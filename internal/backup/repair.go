@@ -22,8 +22,11 @@ const (
 
 var errRepaired = errors.New("a repair has given this shard to another replica")
 
-// maxMissedBytes bounds the notes that a survivor takes on, since it holds them in memory.
-const maxMissedBytes = 8 << 20
+// These bound what a survivor takes on, since one entry holds it all.
+const (
+	maxMissedBytes       = 8 << 20
+	maxMissedEscortBytes = 15 << 20
+)
 
 // Missed is what the target has of a journal, beyond a replica's last note.
 type Missed struct {
@@ -87,18 +90,49 @@ func (w *Watch) readMissed(b Bucket, mark uint64, missed *Missed) error {
 	if err != nil {
 		return err
 	}
-	bytes, shard := 0, w.Last.Shard
+	bytes, escortBytes, shard := 0, 0, w.Last.Shard
 	// A run beyond the mark may be confirmed yet, and a restore may take it in any case.
 	err = j.notesBeyond(Position{shard, min(w.Last.Note, mark)}, w.Last.Note, func(note Note) {
-		if bytes += len(wire.JSON(note)); bytes <= maxMissedBytes {
+		bare := note
+		if bare.Escort = nil; note.Escort != nil {
+			escortBytes += len(wire.JSON(note.Escort)) * 3 / 4
+		}
+		if bytes += len(wire.JSON(bare)); bytes <= maxMissedBytes && escortBytes <= maxMissedEscortBytes {
 			missed.Notes = append(missed.Notes, note)
 		}
 	})
 	if err == nil && bytes > maxMissedBytes {
 		err = fmt.Errorf("the replica lacks %d MB of evidence, and can catch up on %d", bytes>>20, maxMissedBytes>>20)
 	}
-	missed.End = j.reached[shard]
-	return err
+	if err == nil && escortBytes > maxMissedEscortBytes {
+		err = fmt.Errorf("the replica lacks %d MB of records that were written beside erases, and can catch up on %d", escortBytes>>20, maxMissedEscortBytes>>20)
+	}
+	if missed.End = j.reached[shard]; err != nil {
+		return err
+	}
+	return w.openEscorts(b, missed.Notes)
+}
+
+// openEscorts drops those that an earlier repair may have lost.
+func (w *Watch) openEscorts(b Bucket, notes []Note) error {
+	keys := escortKeys{}
+	var forks []wire.Fork
+	for i := range slices.Backward(notes) {
+		note := &notes[i]
+		lost := func(f wire.Fork) bool { return note.Escort.wasLost(note.Place, f) }
+		switch {
+		case note.Fork != nil:
+			forks = append(forks, *note.Fork)
+		case note.Escort == nil:
+		case slices.ContainsFunc(forks, lost):
+			note.Escort = nil
+		default:
+			if err := keys.open(b, w.Stream.ID, note.Escort); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Reclaim is Missed for the survivor of the nth repair. From then on no earlier replica confirms a note.

@@ -14,11 +14,12 @@ import (
 
 // A rewind goes back along a route, down to its snapshot.
 type rewind struct {
+	escorts []placedEscort // beyond the route's end
 	legs    []link
 	changes [][]byte // that are left of the leg in hand
 }
 
-func (r *rewind) done() bool { return len(r.legs)+len(r.changes) == 0 }
+func (r *rewind) done() bool { return len(r.escorts)+len(r.legs)+len(r.changes) == 0 }
 
 // openLeg takes the last leg, and keeps its changes to some places.
 func (r *rewind) openLeg(b Bucket, wants func(memory.Hash) bool) error {

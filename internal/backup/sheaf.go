@@ -18,10 +18,11 @@ type sheaf struct {
 	wants func(place memory.Hash) bool
 	limit int
 
-	general []Note       // about whole ranges
-	owned   []Note       // of places below the end
-	end     *memory.Hash // nil if none was left out
-	latest  memory.Time  // of all notes, wanted or not
+	general []Note         // about whole ranges
+	owned   []Note         // of places below the end
+	end     *memory.Hash   // nil if none was left out
+	latest  memory.Time    // of all notes, wanted or not
+	escorts []placedEscort // of the places that it wants, each place's oldest first
 
 	// One owner's notes cannot be taken in parts. If they fill the sheaf, their plain erases are kept in a smaller form.
 	folded   []erased
@@ -34,7 +35,10 @@ func (s *sheaf) isWhole() bool { return s.end == nil && s.folded == nil }
 func (s *sheaf) covers(place memory.Hash) bool { return s.end == nil || place.Compare(*s.end) < 0 }
 
 func (s *sheaf) add(note Note) {
-	s.latest = max(s.latest, note.Time)
+	if s.latest = max(s.latest, note.Time); note.Purged != nil {
+		return
+	}
+	note.Erasure, note.Escort = nil, nil
 	if !note.IsAboutAnOwner() {
 		s.general = append(s.general, note)
 		return
@@ -44,6 +48,16 @@ func (s *sheaf) add(note Note) {
 			s.trim()
 		}
 	}
+}
+
+// addOwn is for a note of the backup's own cluster. Only its escorts follow on from that backup.
+func (s *sheaf) addOwn(note Note) {
+	if e := note.Escort; e != nil {
+		if s.latest = max(s.latest, e.Time); s.limit > 0 && s.covers(note.Place) && s.wants(note.Place) {
+			s.escorts = append(s.escorts, placedEscort{Escort{Time: e.Time, Repairs: e.Repairs, run: e.run}, note.Place})
+		}
+	}
+	s.add(note)
 }
 
 // trim leaves out the highest places, with about an eighth of the notes, but never the lowest.

@@ -119,11 +119,17 @@ type source struct {
 	lostBase   error          // why it has none of them
 	starts     [][]wire.Reach // of each successor, where its restore went beyond its base
 	began      []memory.Time  // of each successor, its first note
+
+	escortKeys escortKeys
+	lastRun    struct { // that has been read for an escort
+		name  string
+		notes []Note
+	}
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
 func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling, maxNotes int) (s *source, err error) {
-	s = &source{bucket: b, laterNotes: sheaf{wants: wire.Everywhere.Contains, limit: maxNotes}}
+	s = &source{bucket: b, escortKeys: escortKeys{}, laterNotes: sheaf{wants: wire.Everywhere.Contains, limit: maxNotes}}
 	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
 		return nil, err
 	}
@@ -211,7 +217,7 @@ func (s *source) checkChunks(part wire.Part, idx index) error {
 
 // gather fills a sheaf from the notes that have followed a part. One without a limit gets only those about whole shards.
 func (s *source) gather(after Position, notes *sheaf) error {
-	err := s.own.family(after, notes.add)
+	err := s.own.family(after, notes.addOwn)
 	if kept := &s.laterNotes; kept.isWhole() || notes.limit == 0 {
 		notes.general, notes.latest = append(notes.general, kept.general...), max(notes.latest, kept.latest)
 		for _, note := range kept.owned {

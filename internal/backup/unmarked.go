@@ -12,7 +12,7 @@ import (
 )
 
 // An erase may be the second half of a move, so a restore must not have it without its owner's earlier writes.
-// Nor may it have a write without an earlier erase. So a shipment goes in three steps:
+// Nor may it have a write without an earlier erase. So one whose escorts do not see to that goes in three steps:
 //
 //  1. its notes, which let the changes up to them follow;
 //  2. the increments of the owners that it erases from;
@@ -29,14 +29,16 @@ type finality struct {
 func (s *Shipment) putRun(b Bucket, final bool) error {
 	notes := s.Notes
 	if last := len(notes) - 1; final && last >= 0 {
-		var fields map[string]json.RawMessage
-		if err := json.Unmarshal(notes[last], &fields); err != nil {
-			return err
-		}
-		fields["final"] = wire.JSON(true)
-		notes = append(notes[:last:last], wire.JSON(fields))
+		notes = append(notes[:last:last], withField(notes[last], "final", true))
 	}
-	return putOnReserve(b, s.runName(s.Shipped+1, s.Last.Note), notes)
+	return s.putWithEscorts(b, notes)
+}
+
+// withField takes a note that the shard has encoded.
+func withField(note json.RawMessage, name string, value any) json.RawMessage {
+	fields := map[string]json.RawMessage{name: wire.JSON(value)}
+	_ = json.Unmarshal(note, &fields) // Send has decoded it before
+	return wire.JSON(fields)
 }
 
 // lastFinal returns the end of the last final run beyond a mark, or else that mark.

@@ -124,16 +124,28 @@ func (m *Machine) dateRenames() {
 func (m *Machine) stepMove(g *migration, done bool) bool {
 	switch {
 	case !g.Active:
-		g.Active = floor.Everywhere(m.shards, g.began)
+		g.Active = floor.Everywhere(m.shards, g.began) || m.yieldToCollision(g)
 		return g.Active
 	case g.Goal == wire.Committed && done && m.floors.App.Version >= g.Order.Version:
 		g.order(wire.Commit)
-	case g.Goal == wire.RolledBack && !m.leases.AnyFrom(g.Order.Version):
+	case g.Goal == wire.RolledBack && (g.Order.Collided || !m.leases.AnyFrom(g.Order.Version)): // the former has promised nobody the new names
 		g.order(wire.Audit)
 	default:
 		return false
 	}
 	return true
+}
+
+// yieldToCollision is for a repair, which can bring back a row that the check has never met. Other shards may have moved theirs.
+func (m *Machine) yieldToCollision(g *migration) (rollsBack bool) {
+	for i := range m.shards {
+		found := &m.shards[i].Migration
+		if found.Seq == g.Order.Seq && found.Done && found.Collision != nil && m.floors.Store.Version >= memory.LateCollisions {
+			g.Collision, g.Goal, g.Order.Collided, g.Order.Paused = found.Collision, wire.RolledBack, true, false
+			return true
+		}
+	}
+	return false
 }
 
 // stepAudit restores nothing until every shard has shown its evidence, so that
@@ -236,7 +248,10 @@ func (m *Machine) state(g *migration) wire.MigrationState {
 // refusal says why the migration, or its last rollback, was refused.
 func (g *migration) refusal() *string {
 	switch {
-	case g.Collision != nil:
+	case g.Order.Collided && g.Gap == nil:
+		return new(fmt.Sprintf("a repair has brought back a row that collides: %s. So the migration is rolled back. Erase or rewrite such rows, and start it again under a new name",
+			g.Collision.Reason))
+	case g.Collision != nil && !g.Order.Collided:
 		return new(fmt.Sprintf("a row collides: %s. Nothing has moved. Erase or rewrite such rows, or change the patterns, and start again; a dry run counts them all",
 			g.Collision.Reason))
 	case g.Gap != nil:

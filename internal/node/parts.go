@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -44,6 +46,16 @@ func (g *group) Stop(err error) { g.node.stop(err) }
 
 // Read runs f on a snapshot of the keys.
 func (g *group) Read(f func(kv.Reader) error) error { return g.node.read(f) }
+
+// ReadRows implements evidence.Shard.
+func (s *shardGroup) ReadRows(f func(packed.Reader) error) error {
+	snapshot := s.node.store.SnapshotOfRange(s.state.Range())
+	err := f(snapshot)
+	return cmp.Or(snapshot.Close(), err)
+}
+
+// Random implements evidence.Shard.
+func (g *group) Random(b []byte) { g.node.host.Random(b) }
 
 // Chore implements evidence.Shard.
 func (s *shardGroup) Chore(e *wire.Entry, now time.Duration, busy *bool, over func()) {

@@ -221,7 +221,10 @@ func TestARestoreAfterARepairGoesByNoLostExtension(t *testing.T) {
 	w.do(touchFor("k", 20*time.Second))
 	w.loseAfter(func() {
 		w.do(touchFor("k", time.Hour))
-		w.do(eraseKey("none")) // which takes the extension's note to the target
+		owner := w.owner
+		w.owner = "another"
+		w.do(eraseKey("none")) // which takes the extension's note to the target, and not the record
+		w.owner = owner
 	})
 	w.repair()
 	w.wait(20 * time.Second)

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"crypto/rand"
+	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -177,9 +179,6 @@ func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
 }
 
 func TestARestoreHasAMovedMemoryThoughIncrementsFail(t *testing.T) {
-	if openbug.Reproduces(t, "a restore has no memory") {
-		return
-	}
 	c, target := newClusterWithOldMemory(t, 1)
 	target.refuses = true
 	c.leader().exchange(c.request(put("new", time.Hour), eraseKey("old"))) // it may pass or be refused
@@ -189,12 +188,55 @@ func TestARestoreHasAMovedMemoryThoughIncrementsFail(t *testing.T) {
 }
 
 func TestARepairKeepsAMovedMemory(t *testing.T) {
-	if openbug.Reproduces(t, `a get of "new" finds 0 records`) {
-		return
-	}
 	w := newWreck(t, saving("old"))
 	w.loseAfter(func() { w.do(put("new", time.Hour)); w.do(eraseKey("old")) })
 	w.repair()
 	w.expect("old", 0)
+	w.expect("new", 1)
+}
+
+// A nearlyFullTarget has room only for small objects.
+type nearlyFullTarget struct{ *parcelTarget }
+
+func (f nearlyFullTarget) Put(name string, data []byte) error {
+	if len(data) > 16<<10 {
+		return errors.New("the target is full")
+	}
+	return f.parcelTarget.Put(name, data)
+}
+
+func (c *cluster) moveLargeMemoryToFullTarget(target *parcelTarget) {
+	var text strings.Builder
+	for range 2000 {
+		text.WriteString(rand.Text())
+	}
+	target.refuses, c.bucket = true, nearlyFullTarget{target}
+	c.doBatch(holding(text.String(), put("new", time.Hour)), eraseKey("old"))
+}
+
+func TestErasesGoOnThoughTheirEscortsDoNotFit(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	if c.moveLargeMemoryToFullTarget(target); c.tallyOf(target).Erased != 1 {
+		t.Error("a restore lacks the erase")
+	}
+}
+
+func TestARestoreHasALargeMovedMemoryThoughTheTargetIsFull(t *testing.T) {
+	if openbug.Reproduces(t, "a restore has no memory") {
+		return
+	}
+	c, target := newClusterWithOldMemory(t, 1)
+	if c.moveLargeMemoryToFullTarget(target); c.tallyOf(target).Restored == 0 {
+		t.Error("a restore has no memory")
+	}
+}
+
+func TestARepairKeepsAMoveThatTookAMinute(t *testing.T) {
+	if openbug.Reproduces(t, `a get of "new" finds 0 records`) {
+		return
+	}
+	w := newWreck(t, saving("old"))
+	w.loseAfter(func() { w.do(put("new", time.Hour)); w.wait(time.Minute); w.do(eraseKey("old")) })
+	w.repair()
 	w.expect("new", 1)
 }

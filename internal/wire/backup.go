@@ -132,6 +132,8 @@ type RestorePlan struct {
 	// Reach covers all places in order, or is nil if the restore takes no increments.
 	Reach []PlannedReach `json:"reach,omitempty"`
 	Forks []Fork         `json:"forks,omitempty"`
+	// Escorts has it take the records that have gone with later erases too. It needs store floor 8.
+	Escorts bool `json:"escorts,omitzero"`
 	Extent
 
 	Templates []TemplateList `json:"templates,omitempty"`  // that the lost cluster knew at its last pulse; from store floor 7

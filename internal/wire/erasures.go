@@ -58,9 +58,9 @@ func (k OpKind) EraseScope() EraseScope {
 
 // ErasureFacts are what the ledger knows of an erase, beside its id.
 type ErasureFacts struct {
-	Scope     EraseScope
-	Reference string
-	Key       KeyID // empty if its caller needed none
+	Scope     EraseScope `json:"scope"`
+	Reference string     `json:"reference,omitzero"`
+	Key       KeyID      `json:"key,omitzero"` // empty if its caller needed none
 }
 
 // Code is the binary form.

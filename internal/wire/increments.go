@@ -42,6 +42,8 @@ type IncrementsOrder struct {
 type Reach struct {
 	Range Range       `json:"range"`
 	Until memory.Time `json:"until"`
+	// Escorts is set in the note of a restore that has taken those too.
+	Escorts bool `json:"escorts,omitzero"`
 }
 
 // A PlannedReach is a Reach that holds unless a shard finds one of its increments damaged.

@@ -136,6 +136,8 @@ type MigrationOrder struct {
 	// Vetted says that every shard's Check looks for records which have had the new
 	// names. That is so from store floor 3 on, but is noted only from 4.
 	Vetted bool `json:"vetted,omitzero"`
+	// Collided has a shard whose Check has found a collision follow the rollback, though it has never moved. It needs store floor 8.
+	Collided bool `json:"collided,omitzero"`
 
 	// Pacing is up to the shard's leader, and may change within a step.
 	Paused        bool `json:"paused,omitempty"`

@@ -6,7 +6,7 @@
 
 **Cause.** An erase is confirmed once its evidence is at the target. The puts of its batch, and those before it, waited for the next increment.
 
-**Fix.** Evidence already goes in two objects: the notes, and then a mark, without which nothing is confirmed. The increments now go between the two, if the shipment erases from an owner whose writes the target lacks. A restore takes notes that have no mark only as far as the increments or a watermark go. So a loss at any moment leaves the move whole or undone, and no stored form has changed. Before it fixes its cut, a restore deletes the placeholders of unfinished parcels, so that none can land behind notes that it has left out.
+**Fix in store version 7.** Evidence already goes in two objects: the notes, and then a mark, without which nothing is confirmed. The increments now go between the two, if the shipment erases from an owner whose writes the target lacks. A restore takes notes that have no mark only as far as the increments or a watermark go. So a loss at any moment leaves the move whole or undone, and no stored form has changed. Before it fixes its cut, a restore deletes the placeholders of unfinished parcels, so that none can land behind notes that it has left out.
 
 | Way not taken | Why not |
 |---|---|
@@ -19,8 +19,8 @@
 
 **Cost.** Such an erase waits for a parcel, and so do the shard's next ones. With 30 ms to S3 its median was 0.44 s against 0.17, in one run on busy cores. Other erases took as long as before. A node sends one parcel at a time, which bounds the requests.
 
-**What is left.** Erases come first. If a parcel fails or takes over 1 s, or the increments have a gap, the mark goes without them. A journal has one order, so to hold that batch back would hold up every later erase of its shard, and a full target must not stop those. To refuse such batches on arrival would miss the first, and stop all compactions. Two windows of about one shipment remain: a batch for the half that a split gives away at that moment, and one whose notes straddle two shipments, as just after an outage. `8f6e57b7` restores every confirmed batch whole, but may tear one in flight.
+**What that left.** If a parcel failed or took over 1 s, or the increments had a gap or were off, the mark went without them. A repair read no increments at all.
 
-**A repair needs store version 8.** The survivor would have to replay the lost increments. Only a new effect of the repair's entry can do that: a put would give new revisions and epochs and pass the checks of a new write, and a restore's load adopts rows into an empty shard but ends none. To refuse such a repair would refuse most under load, for a restore that takes hours.
+**Fix in store version 8.** An erase's note takes its owner's latest records along, in the same object. [The design](../escorts.md) has the reasons, and what is still open. The wait for a parcel remains for floor 7, and for a shipment whose records do not all fit.
 
-**Tests.** `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost` restores the target as it was after each write. `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` runs real processes. `TestARepairKeepsAMovedMemory` and `TestARestoreHasAMovedMemoryThoughIncrementsFail` are expected to fail.
+**Tests.** `TestARestoreHasAMovedMemoryWheneverTheClusterIsLost` restores the target as it was after each write. `test_a_restore_keeps_a_batch_that_moves_a_memory_whole` runs real processes. `TestARepairKeepsAMovedMemory` and `TestARestoreHasAMovedMemoryThoughIncrementsFail` failed until version 8.

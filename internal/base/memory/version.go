@@ -158,6 +158,15 @@ const (
 	// JointSwaps makes most of the voters that stay a quorum while a voter is replaced.
 	JointSwaps = SteadyVersion
 
+	// EscortedErases has an erase's evidence take its owner's latest records along.
+	EscortedErases = SteadyVersion
+
+	// LateCollisions rolls a re-key back if a repaired shard finds a collision after the move has been ordered.
+	LateCollisions = SteadyVersion
+
+	// NotedReceipts has the evidence hold what the feed and receipts say, so that a repair keeps that.
+	NotedReceipts = SteadyVersion
+
 	// MarkedStores has a node mark its store with the floor, so that older binaries stop before they open it.
 	MarkedStores = SteadyVersion
 

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/sched/schedtest"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/store/shard/shardtest"
 	"github.com/lanternway/lethe/internal/wire"
@@ -42,6 +43,7 @@ func newLeader(t *testing.T) *leader {
 
 func (l *leader) Shown() *shard.State                      { return l.State() }
 func (*leader) Present() memory.Time                       { return shardtest.Dawn }
+func (*leader) Random([]byte)                              {}
 func (*leader) Outvoted()                                  {}
 func (*leader) AwaitedWrites(*backup.Shipment) memory.Time { return 0 }
 func (*leader) Expedite(_ memory.Time, then func())        { then() }
@@ -52,6 +54,12 @@ func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper   { return nil }
 func (*leader) Roster() *wire.Roster                         { return &wire.Roster{Voters: []wire.NodeID{1}} }
 func (*leader) Outsiders() []wire.NodeID                     { return nil }
 func (*leader) Tell(wire.NodeID, wire.Topic, *wire.Sighting) {}
+
+func (l *leader) ReadRows(f func(packed.Reader) error) error {
+	snapshot := l.Store.Snapshot()
+	defer snapshot.Close()
+	return f(snapshot)
+}
 
 func (l *leader) Stop(err error) {
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
@@ -39,6 +40,8 @@ type Shard interface {
 	AwaitedWrites(*backup.Shipment) memory.Time
 	// Expedite sends those, once the target has the shipment's notes. It calls then even if it fails.
 	Expedite(upTo memory.Time, then func())
+	// ReadRows runs f on a snapshot of the shard.
+	ReadRows(f func(packed.Reader) error) error
 	// Outvoted says that most voters miss what this node has sent to the target.
 	Outvoted()
 	// Chore logs an entry, and keeps busy set until it is over.
@@ -58,6 +61,7 @@ type Shard interface {
 
 	// Present is the agreed time, or zero.
 	Present() memory.Time
+	Random([]byte)
 	// Shown is the state that reads see.
 	Shown() *shard.State
 	// Read runs f on a snapshot of the node's keys.
@@ -81,6 +85,7 @@ type Shipper struct {
 	waiting  []*awaitedNote
 	held     map[memory.Hash]*heldReplies
 	owed     journal.Owed
+	escorted shard.Escorted
 	overdue  overdue
 	canvass  *canvass // or nil
 	sight    sight
@@ -115,7 +120,7 @@ func (s *Shipper) journal() backup.Journal {
 	j := s.shard.State().Journal()
 	if j.Stream != s.stream {
 		s.stream, s.shipped, s.released, s.failure = j.Stream, 0, 0, nil
-		s.sight.seen, s.sight.asked = 0, 0
+		s.sight.seen, s.sight.asked, s.escorted = 0, 0, nil
 	}
 	j.Shipped = max(j.Shipped, s.shipped)
 	return j
@@ -179,7 +184,9 @@ func (s *Shipper) Ship(now time.Duration) {
 	}
 	s.busy, shipment.Watch, shipment.Present = true, *s.shard.State().Watch(shipment.Journal), s.shard.Present
 	shipment.Hurried = s.failure == nil && j.Shipped > 0
-	s.send(&canvass{Shipment: shipment, doubt: errUnanswered})
+	if c := (&canvass{Shipment: shipment, doubt: errUnanswered}); s.escort(c) {
+		s.send(c)
+	}
 }
 
 // send takes three requests in a row, if the shipment is hurried:
@@ -190,9 +197,12 @@ func (s *Shipper) Ship(now time.Duration) {
 //	3. reads the claim             checks, and reads the claim
 //
 // Each reads the claim only after the notes are at the target that it sees.
-// If the erases spare writes that the target lacks, the leader sends those before the mark.
+// Escorts take a read of their key first. If any is left out, the leader sends the increments that the erases spare before the mark.
 func (s *Shipper) send(c *canvass) {
-	awaited := s.shard.AwaitedWrites(c.Shipment)
+	var awaited memory.Time
+	if !c.escortsAll {
+		awaited = s.shard.AwaitedWrites(c.Shipment)
+	}
 	c.Early = awaited != 0
 	finished := func(err error, now time.Duration) { s.finish(c, err, now) }
 	s.shard.AtAnyTarget(func(b backup.Bucket) error {

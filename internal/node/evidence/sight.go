@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -40,6 +41,9 @@ type canvass struct {
 	missedBy []wire.NodeID // of those that have looked; silence or a failure says nothing of this node's target
 	doubt    error         // a voter's last answer, if that was no
 	endsAt   time.Duration // if one has said no; a slow answer must still find the canvass
+
+	escorted   shard.Escorted
+	escortsAll bool
 }
 
 // sight is what a replica knows of its own target.
@@ -87,6 +91,9 @@ func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 		s.shard.Outvoted()
 	}
 	s.canvass = nil
+	if c.doubt == nil {
+		s.rememberEscorts(c)
+	}
 	s.shipmentEnded(c.Shipment, c.doubt, now)
 	return true
 }

@@ -69,3 +69,21 @@ func (v *View) Adopt(place memory.Hash, record *Carried) {
 		o.insert(&row, &record.Record, record.Lineage)
 	}
 }
+
+// WrittenSince offers the live records that were put or touched from a time on, newest first, but no imported line.
+// It reports whether it has come to their end, within so many rows.
+func (o *Owner) WrittenSince(since memory.Time, rows int, take func(Live) bool) (whole bool) {
+	for row := range o.All(Newest) {
+		imported := row.movedAt != 0 && row.flags&rekeyed == 0
+		if row.namedAt() < since || row.updatedAt < since && !imported {
+			break
+		}
+		if rows--; rows < 0 {
+			return false
+		}
+		if live, fate := o.Judge(row); fate == Alive && !imported && !take(live) {
+			return false
+		}
+	}
+	return true
+}

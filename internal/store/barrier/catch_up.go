@@ -47,3 +47,22 @@ func (l Live) CutTo(outline *Carried) {
 func (o *Owner) DeadlineOfLifetime(scope memory.Hash) memory.Time {
 	return o.loadLifetime(scope).deadline
 }
+
+// AdoptLost stores a record whose put was lost, in place of an older one of its name. It reports false if it has no use for it.
+func (o *Owner) AdoptLost(record *Carried) bool {
+	if record.Epoch > o.Epoch() || o.Expired(record, o.Now) {
+		return false
+	}
+	if known := o.Find(record.Name); known != nil {
+		if known.revision >= record.Revision {
+			return false
+		}
+		o.Delete(known, Replaced)
+	}
+	o.state.Underived = o.state.Underived || o.state.Revision == 0
+	o.state.BeginPacking()
+	o.state.Revision = max(o.state.Revision, record.Revision)
+	row := record.row()
+	o.insert(&row, &record.Record, record.Lineage)
+	return true
+}

@@ -34,6 +34,9 @@ func (r *Run) Accepts(order *wire.MigrationOrder) bool {
 		finished := !r.Open() && (r.Phase != wire.Commit || r.Done)
 		return order.Seq > r.Seq && finished && (order.Phase == wire.Check || order.Phase == wire.Abandon)
 	}
+	if order.Collided && r.objects() {
+		return order.Phase == wire.Audit || order.Phase == wire.Restore
+	}
 	switch order.Phase {
 	case wire.Abandon:
 		return r.Phase == wire.Check
@@ -57,6 +60,12 @@ func (r *Run) Disputes(order *wire.MigrationOrder) bool {
 
 // Begin starts the step of an order that the Run accepts.
 func (r *Run) Begin(order *wire.MigrationOrder, fence memory.Version) {
+	if order.Collided && order.Seq == r.Seq && r.objects() { // it has nothing to audit or to restore
+		if r.Step = order.Step; order.Phase == wire.Restore {
+			r.Phase, r.Collisions, r.Collision = wire.Restore, 0, nil
+		}
+		return
+	}
 	if order.Seq != r.Seq {
 		*r = Run{Copyless: fence >= memory.PlainVersion}
 	}
@@ -76,6 +85,8 @@ func (r *Run) Closed() bool { return r.Phase == wire.Check && !r.DryRun }
 // Ready reports whether this shard has no objection to activating the new
 // names. From then on another shard may have done so.
 func (r *Run) Ready() bool { return r.Closed() && r.Done && r.Collisions == 0 }
+
+func (r *Run) objects() bool { return r.Closed() && r.Done && r.Collisions > 0 }
 
 // Open reports whether both names are live.
 func (r *Run) Open() bool { return r.Names() == wire.BothNames }

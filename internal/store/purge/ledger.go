@@ -96,16 +96,34 @@ func (l Ledger) IsNews(claim *wire.PurgeClaim, lastErase memory.Time) bool {
 // Confirm returns the ledger with a claim that is news, and adds it to the
 // shard's history. A former holder that is clear appears there a last time.
 func (l Ledger) Confirm(b kv.Batch, shard wire.GroupID, claim *wire.PurgeClaim, now memory.Time) Ledger {
+	next, i := l.Confirmed(claim, now), l.index(claim.Node)
+	b.Set(layout.Purge(shard, now), wire.JSON(next))
+	if l[i].clears(claim) && next[i].Left != 0 {
+		next = slices.Delete(next, i, i+1)
+	}
+	return next
+}
+
+// Confirmed returns what Confirm adds to the history.
+func (l Ledger) Confirmed(claim *wire.PurgeClaim, now memory.Time) Ledger {
 	next, i := slices.Clone(l), l.index(claim.Node)
 	h, clears := &next[i], l[i].clears(claim)
 	if h.Through, h.At = claim.Through, now; clears {
 		h.Through, h.Vouched = memory.LastTime, claim.Destroyed
 	}
-	b.Set(layout.Purge(shard, now), wire.JSON(next))
-	if clears && h.Left != 0 {
-		next = slices.Delete(next, i, i+1)
-	}
 	return next
+}
+
+// HoldsFor reports whether a ledger can be true of a node's replica, which has swept up to a time. It is not of an old disk.
+func (l Ledger) HoldsFor(node wire.NodeID, swept memory.Time) bool {
+	i := l.index(node)
+	return i >= 0 && l[i].Through <= swept
+}
+
+// Adopt is Confirm for a ledger that another replica has added to its history.
+func (l Ledger) Adopt(b kv.Batch, shard wire.GroupID, at memory.Time) Ledger {
+	b.Set(layout.Purge(shard, at), wire.JSON(l))
+	return slices.DeleteFunc(slices.Clone(l), func(h Holder) bool { return h.Left != 0 && h.At == at && h.Through == memory.LastTime })
 }
 
 // maxHistory bounds a lookup behind a holder that never confirms. Past it, the

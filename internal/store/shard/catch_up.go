@@ -53,6 +53,9 @@ func (s *State) MissedNotes(r kv.Reader) ([]backup.Note, error) {
 		if err := json.Unmarshal(r.Get(s.missedKey(uint64(i))), &notes[i]); err != nil {
 			return nil, err
 		}
+		if notes[i].Escort != nil { // which each batch of its owner's rows would log again
+			notes[i].Escort = &backup.Escort{Stored: uint64(i) + 1}
+		}
 	}
 	slices.SortStableFunc(notes, func(a, b backup.Note) int { return a.Place.Compare(b.Place) })
 	return notes, nil
@@ -114,22 +117,44 @@ func (st *step) catchUpOwner(o *barrier.Owner, notes []backup.Note, pass *catchU
 			return err
 		}
 	}
+	correct := func(corrections []backup.Note) {
+		for _, correction := range corrections {
+			st.work.Journal.Correct(st.batch, correction)
+			pass.Corrected = append(slices.Clip(pass.Corrected), correction.Scope)
+		}
+	}
 	// An owner's erase has hidden every row already, and left it to the sweeper.
 	if !slices.ContainsFunc(notes, func(note backup.Note) bool { return erasesOwner(o, &note) }) {
-		pass.At.Revision = o.Visit(o.All(cmp.Or(pass.At.Revision, barrier.Newest)), func(row *barrier.Row) {
-			for _, correction := range owner.Row(row) {
-				st.work.Journal.Correct(st.batch, correction)
-				pass.Corrected = append(slices.Clip(pass.Corrected), correction.Scope)
-			}
-		})
+		pass.At.Revision = o.Visit(o.All(cmp.Or(pass.At.Revision, barrier.Newest)), func(row *barrier.Row) { correct(owner.Row(row)) })
 	}
 	if pass.At.Revision == 0 {
+		if err := st.adoptEscorts(owner, notes, correct); err != nil {
+			return err
+		}
 		for _, correction := range owner.End(pass.Corrected) {
 			st.work.Journal.Correct(st.batch, correction)
 		}
 	}
 	o.Save()
 	st.work.Erased = st.work.Erased || o.Unfinished()
+	return nil
+}
+
+func (st *step) adoptEscorts(owner *backup.CatchUp, notes []backup.Note, correct func([]backup.Note)) error {
+	for _, note := range slices.Backward(notes) {
+		if note.Escort == nil {
+			continue
+		}
+		var stored backup.Note
+		if err := json.Unmarshal(st.batch.Get(st.missedKey(note.Escort.Stored-1)), &stored); err != nil {
+			return err
+		}
+		corrections, err := owner.Adopt(stored.Escort, st.rules.Repair.LostAfter)
+		if err != nil {
+			return err
+		}
+		correct(corrections)
+	}
 	return nil
 }
 

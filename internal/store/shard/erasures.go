@@ -31,6 +31,7 @@ func (w *writing) enterErases(results []wire.Result) {
 			e.Scope = wire.NoScope // and the place may be a living owner's
 		}
 		w.work.Ledger.Add(w.batch, w.id, &e)
+		w.notes.Describe(e.ID.Epoch, e.ErasureFacts)
 	}
 }
 

@@ -70,7 +70,7 @@ func (st *step) breakIncrements() {
 
 // noteFork is for the entry that begins a repair.
 func (st *step) noteFork(repair rules.Repair) {
-	if j := &st.work.Journal; st.work.Copying.Recording.On() {
+	if j := &st.work.Journal; st.work.Copying.Recording.On() || st.StoreFence() >= memory.EscortedErases {
 		j.Append(st.batch, backup.Note{Time: st.time, Fork: &wire.Fork{Range: st.rules.Range, LostAfter: repair.LostAfter, Repairs: repair.Count}})
 		st.work.CatchUp.Fork = j.Last.Note
 	}

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/purge"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -55,5 +57,38 @@ func (st *step) confirmPurge(claim *wire.PurgeClaim, outcome *Outcome) error {
 		return nil
 	}
 	outcome.Trim = min(claim.Trimmed, st.index)
-	return st.amend(func(r *rules.Rules) { r.Holders = r.Holders.Confirm(st.batch, st.id, claim, st.time) })
+	next := st.rules.Holders.Confirm(st.batch, st.id, claim, st.time)
+	if j := &st.work.Journal; j.On() && st.StoreFence() >= memory.NotedReceipts {
+		entered := st.rules.Holders.Confirmed(claim, st.time)
+		j.Append(st.batch, backup.Note{Time: st.time, Purged: &entered})
+	}
+	return st.amend(func(r *rules.Rules) { r.Holders = next })
+}
+
+// adoptPurges enters the confirmations that a repair's survivor has missed, and returns the ledger after them.
+func (st *step) adoptPurges(begin *repairBeginning) purge.Ledger {
+	holders := st.rules.Holders
+	for _, note := range begin.Notes {
+		if note.Purged == nil {
+			continue
+		}
+		if !note.Purged.HoldsFor(begin.Survivor, st.work.Swept) {
+			break
+		}
+		holders = note.Purged.Adopt(st.batch, st.id, note.Time)
+	}
+	return holders
+}
+
+// holdBackPurge keeps a receipt from saying what a repair could take back. A child's receipts wait for its first note anyway.
+func (r *reading) holdBackPurge(report *wire.Purge) error {
+	j := &r.work.Journal
+	if report.At == 0 || r.StoreFence() < memory.NotedReceipts || j.AwaitsParent() {
+		return nil
+	}
+	owed, err := j.MayOwe(r.reader, report.At)
+	if owed {
+		report.At = 0
+	}
+	return err
 }

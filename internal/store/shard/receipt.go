@@ -50,6 +50,9 @@ func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
 		return refusal
 	}
 	report, err := r.rules.Holders.Report(r.reader, r.id, erased)
+	if err == nil {
+		err = r.holdBackPurge(report)
+	}
 	if r.corrupt = err; err == nil {
 		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(erased, r.present), r.req.Owner != ""
 		r.reportDerivedCount(op, report)

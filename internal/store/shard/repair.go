@@ -122,7 +122,14 @@ func (st *step) beginRepair(begin *repairBeginning) error {
 		if note.Era != nil {
 			fences = note.Era.Fences
 		}
+		if note.Escort != nil {
+			st.time = max(st.time, note.Escort.Time+1)
+		}
+		if note.Erasure != nil {
+			st.work.Ledger.Add(st.batch, st.id, &wire.Erasure{ID: wire.ErasureID{Time: note.Time, Place: note.Place, Epoch: note.Epoch}, ErasureFacts: *note.Erasure})
+		}
 	}
+	holders := st.adoptPurges(begin)
 	st.keepMissed(begin.Notes)
 	st.work.Journal.Skip(st.batch, &begin.Missed, st.time)
 	st.noteFork(repair)
@@ -130,7 +137,7 @@ func (st *step) beginRepair(begin *repairBeginning) error {
 	err := st.amend(func(r *rules.Rules) {
 		// As in a restore, revisions go on from the time, and whatever relies on having seen every write stops doing so.
 		r.Repair, r.RevisionBase = repair, uint64(st.time)
-		r.Holders = r.Holders.With(begin.Holders, st.time).With([]wire.NodeID{begin.Survivor}, st.time)
+		r.Holders = holders.With(begin.Holders, st.time).With([]wire.NodeID{begin.Survivor}, st.time)
 	})
 	return errors.Join(err, st.fence(&fences), st.wantMarks(marks...))
 }

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from harness import Cluster, Json, end, record, until, within
-from verdict import open_bug, open_race, promise
+from verdict import promise
 
 
 def with_target(tmp_path: Path, *flags: str, shards: int = 1) -> Cluster:
@@ -31,7 +31,6 @@ def repair(c: Cluster, lost: list[int]) -> None:
     c.cli("repair", *lost, "--yes", f"--peers={peers}")
 
 
-@open_bug
 def test_the_feed_has_the_erases_that_a_repair_keeps(tmp_path: Path) -> None:
     c = with_target(tmp_path)
     end(c.nodes[3], signal.SIGKILL)
@@ -42,7 +41,6 @@ def test_the_feed_has_the_erases_that_a_repair_keeps(tmp_path: Path) -> None:
     promise(receipt in shown, "the feed lacks a confirmed erase")
 
 
-@open_race("the three nodes may confirm their purges together")
 def test_a_repair_takes_back_no_purged_receipt(tmp_path: Path) -> None:
     c = with_target(tmp_path, "--purge-within=24s")
     c.put("ana", "note")
@@ -54,7 +52,6 @@ def test_a_repair_takes_back_no_purged_receipt(tmp_path: Path) -> None:
     promise(c.receipt(receipt)["state"] == "purged", "a receipt has gone from purged back to erased")
 
 
-@open_bug
 def test_a_rekey_ends_though_a_repair_brings_a_collision_back(tmp_path: Path) -> None:
     c = with_target(tmp_path, shards=2)
     in_upper_half = {
@@ -82,4 +79,6 @@ def test_a_rekey_ends_though_a_repair_brings_a_collision_back(tmp_path: Path) ->
     until(lambda: migration()["moved"])
     repair(c, lost)
     assert c.get(ana, "notes/odd")
-    promise(within(20, lambda: migration()["state"] in ("moved", "refused")), "the re-key can neither go on nor end")
+    promise(within(60, lambda: migration()["state"] == "rolled_back"), "the re-key can neither go on nor end")
+    assert c.get(ana, "notes/odd")
+    assert c.get(bo, "notes/0")

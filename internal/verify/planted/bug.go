@@ -51,7 +51,7 @@ var bugs = slices.Concat(
 	selectionBugs, refusalBugs, certificateBugs, shareBugs, packageBugs, pagingBugs, langGraphBugs, steadyEntryBugs, closingBugs, feedBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, doorBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, restoreBugs, questionBugs, repairBugs,
+	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, restoreBugs, questionBugs, repairBugs, escortBugs,
 )
 
 func named(name string) (*bug, error) {

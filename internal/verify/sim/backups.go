@@ -55,9 +55,10 @@ type keeping struct {
 	lagChangedAt  memory.Time
 	floorRaisedAt memory.Time // the store floor
 
-	listed []wire.Backup // by the control group, when it was last asked
-	gone   []memory.Time // listed once, and no longer
-	hold   *hold         // waits for the next write to a backup
+	listed []wire.Backup          // by the control group, when it was last asked
+	gone   []memory.Time          // listed once, and no longer
+	puts   map[wire.RowRef]uint64 // the epochs of those that were acknowledged, and were no imports
+	hold   *hold                  // waits for the next write to a backup
 }
 
 // A sighting is a record that the last read returned.
@@ -131,7 +132,8 @@ type restored struct {
 	store *packed.Store
 	rules barrier.Rules
 
-	hasRenewals bool // all of them
+	hasRenewals bool                // all of them
+	owes        func(sighting) bool // nil if it has each owner's writes up to some revision
 }
 
 // restore takes no time, and judges rows as of the given one. It returns nil if
@@ -298,7 +300,11 @@ func (r *restored) compare(lastRead []sighting, terms []policyTerm) (err error) 
 		if !found && !r.hasRenewals && r.livesByLostRenewal(s, terms) {
 			continue
 		}
-		if s.ExpiresAt > check.Time(r.plan.Time) && s.Revision <= r.owner(s.place).Revision && (got.Revision != s.Revision || got.Value != s.Value) {
+		owed := s.Revision <= r.owner(s.place).Revision
+		if r.owes != nil {
+			owed = r.owes(s)
+		}
+		if s.ExpiresAt > check.Time(r.plan.Time) && owed && (got.Revision != s.Revision || got.Value != s.Value) {
 			err = fmt.Errorf("loses or changes revision %d at %s", s.Revision, s.place)
 		}
 	}

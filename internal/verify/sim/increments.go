@@ -35,12 +35,14 @@ func (w *world) wrote(call *check.Call, place memory.Hash) {
 	if written, ok := check.WrittenBy(call, place); ok && w.TargetTime > 0 {
 		w.written = append(w.written, written)
 	}
+	w.notePuts(call, place)
 }
 
 // excuseWrites is for those from one on, which a repair may lose. No restore need have what its cluster has lost.
 func (w *world) excuseWrites(from int) {
 	for i := from; i < len(w.written); i++ {
-		w.written[i].End = check.Time(memory.LastTime)
+		// It keeps only a batch's records that have lived on, so checkMovesKept judges that by a read.
+		w.written[i].First, w.written[i].End = w.written[i].Last, check.Time(memory.LastTime)
 	}
 }
 
@@ -80,7 +82,8 @@ func (w *world) restoreUntil(base, until memory.Time, delivered bool) *restored 
 	r := new(restored)
 	var err error
 	if r.plan, _, err = backup.NewPlanUntil(w.unlocked(w.objects), base, until); err == nil {
-		r.plan.Time = max(r.plan.Time+1, memory.Time(w.time()).Add(wire.ClockSlack))
+		// Escorts would hide a gap in an owner's revisions, so compareEscorts judges them apart.
+		r.plan.Time, r.plan.Escorts = max(r.plan.Time+1, memory.Time(w.time()).Add(wire.ClockSlack)), false
 		err = r.load(w.unlocked(w.objects))
 	} else if strings.Contains(err.Error(), "has writes up to") {
 		return nil
@@ -136,6 +139,7 @@ func (r *restored) checkEpochs() (err error) {
 
 // compareIncrements wants the target to catch up, and each restore from it to agree with the last read.
 func (w *world) compareIncrements() {
+	w.compareEscorts()
 	w.awaits = "the target to have every write"
 	var whole *restored
 	for due := w.now + settleWithin/2; whole == nil; {

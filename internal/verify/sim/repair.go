@@ -66,7 +66,9 @@ func (w *world) loseTwoDisks() {
 	trio := w.pickTrio(cluster)
 	survivor, lost := trio[0], trio[1:]
 	safe := len(w.written)
+	disk := survivor.disk
 	before := w.leaveBehind(survivor, cluster)
+	shown, oldDisk := w.readReports(), survivor.disk != disk
 	w.excuseWrites(safe)
 	w.beginChange(trio)
 	for _, m := range lost {
@@ -79,7 +81,7 @@ func (w *world) loseTwoDisks() {
 	w.sleep(w.between(0, 3*time.Second))
 
 	if plan := w.runRepair(lost, survivor); plan != nil {
-		w.judgeRepair(plan, before, lost)
+		w.judgeRepair(plan, before, lost, shown, oldDisk)
 	}
 }
 
@@ -222,7 +224,7 @@ func (w *world) checkUnrepaired(lost []*machine) {
 	}
 }
 
-func (w *world) judgeRepair(plan *repair.Plan, before reading, lost []*machine) {
+func (w *world) judgeRepair(plan *repair.Plan, before reading, lost []*machine, shown reports, oldDisk bool) {
 	w.count(shardsRepaired)
 	for _, s := range plan.Shards {
 		if listed := plan.Cluster().ShardAt(s.Range.First); listed.Changing() || w.openRekey != "" {
@@ -245,6 +247,8 @@ func (w *world) judgeRepair(plan *repair.Plan, before reading, lost []*machine) 
 	if err != nil {
 		w.fail("repair: it %w", err)
 	}
+	w.checkMovesKept(before, after, shown, plan.Shards)
+	w.checkReportsKept(shown, oldDisk)
 	if lostPuts {
 		w.count(repairLostPuts)
 	}

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -36,6 +38,14 @@ func (n *Notes) Erase(scope memory.Hash, sources []memory.Hash) {
 		note.Sources = sources
 	}
 	n.notes = append(n.notes, note)
+}
+
+// Describe adds what the feed shows to the note of an erase, so that a repair can enter it there.
+func (n *Notes) Describe(epoch uint64, facts wire.ErasureFacts) {
+	if n.on && n.fence >= memory.NotedReceipts {
+		at := slices.IndexFunc(n.notes, func(note backup.Note) bool { return note.Epoch == epoch })
+		n.notes[at].Erasure = new(facts)
+	}
 }
 
 func (n *Notes) scopeOf(record barrier.Live) memory.Hash {

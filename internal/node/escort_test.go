@@ -1,0 +1,196 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/shardtest"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func holding(value string, op wire.Op) wire.Op {
+	op.Value = wire.JSON(value)
+	return op
+}
+
+// restoredRecords returns each live row of a restore as key=value.
+func (c *cluster) restoredRecords(target backup.Bucket, until memory.Time) (records []string) {
+	c.Helper()
+	plan, _, err := backup.NewPlanUntil(target, 0, until)
+	if err != nil {
+		c.Fatal(err)
+	}
+	plan.Time = max(plan.Time, c.present())
+	names, _ := barrier.NewNames(plan.Renames)
+	rules := &barrier.Rules{Range: wire.Everywhere, Hasher: plan.Places, Names: names, Strict: true}
+	batch := shardtest.New(c.TB).Store.Batch()
+	v := barrier.Edit(batch, rules, plan.Time)
+	for loader, done := backup.NewLoader(plan, wire.Everywhere, backup.Checkpoint{}), false; !done; {
+		load, err := loader.Step(target)
+		if err = errors.Join(err, backup.Store(batch, v, load.Items)); err != nil {
+			c.Fatal(err)
+		}
+		done = load.Next.Done
+	}
+	for row := range v.Owner(plan.Places.Owner(c.owner)).All(barrier.Newest) {
+		if live, fate := v.Owner(plan.Places.Owner(c.owner)).Judge(row); fate == barrier.Alive {
+			records = append(records, fmt.Sprintf("%s=%s", live.Name().Key, live.Value()))
+		}
+	}
+	if err := batch.Commit(); err != nil {
+		c.Fatal(err)
+	}
+	return records
+}
+
+// Each history begins with the records old, over and gone, and ends in what must be left a minute later, newest first.
+var escortedHistories = map[string]struct {
+	writes func(*cluster)
+	want   string
+}{
+	"a move onto another record": {func(c *cluster) {
+		c.doBatch(holding("moved", put("over", time.Hour)), eraseKey("old"), eraseKey("gone"))
+	}, `[over="moved"]`},
+	"two moves in a row": {func(c *cluster) {
+		c.doBatch(holding("first", put("over", time.Hour)), eraseKey("gone"))
+		c.doBatch(holding("moved", put("between", time.Hour)), eraseKey("old"))
+		c.doBatch(holding("moved", put("over", time.Hour)), eraseKey("between"))
+	}, `[over="moved"]`},
+	"a later shortening": {func(c *cluster) {
+		c.doBatch(holding("moved", put("new", time.Hour)), eraseKey("old"), eraseKey("gone"), eraseKey("over"))
+		c.do(touchFor("new", 30*time.Second))
+	}, `[]`},
+	"an earlier shortening": {func(c *cluster) {
+		c.do(touchFor("over", time.Second))
+		c.wait(2 * time.Second)
+		c.doBatch(holding("moved", put("over", time.Hour)), eraseKey("old"), eraseKey("gone"))
+	}, `[over="moved"]`},
+	"a later erase of its source": {func(c *cluster) {
+		summary := put("summary", time.Hour)
+		summary.Sources = []memory.Source{{Key: "over"}}
+		c.doBatch(summary, eraseKey("old"), eraseKey("gone"))
+		c.do(eraseKey("over"))
+	}, `[]`},
+	"an owner who begins anew": {func(c *cluster) {
+		c.doBatch(put("new", time.Hour), eraseKey("old"))
+		c.do(wire.Op{Kind: wire.EraseOwner})
+		c.doBatch(holding("anew", put("over", time.Hour)), eraseKey("none"))
+	}, `[over="anew"]`},
+}
+
+func TestARestoreWithoutIncrementsHasWhatGoesWithAnErase(t *testing.T) {
+	for name, history := range escortedHistories {
+		for _, lag := range []int64{2, wire.NoIncrements} {
+			c := newCluster(t, 1)
+			saving("old", "over", "gone")(c)
+			target := &parcelTarget{failingTarget: c.setTarget(), refuses: true}
+			c.bucket = target
+			c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })
+			c.setLag(lag)
+			history.writes(c)
+			c.wait(time.Minute)
+			if got := fmt.Sprint(c.restoredRecords(target.Bucket, 0)); got != history.want {
+				t.Errorf("after %s, with a lag of %d, a restore has %s, want %s", name, lag, got, history.want)
+			}
+		}
+	}
+}
+
+func TestARepairHasWhatGoesWithAnErase(t *testing.T) {
+	for name, history := range escortedHistories {
+		w := newWreck(t, saving("old", "over", "gone"))
+		w.loseAfter(func() { history.writes(w.cluster) })
+		w.repair()
+		w.awaitThreeReplicas()
+		w.wait(time.Minute)
+		var has []string
+		listed := w.do(wire.Op{Kind: wire.List, Limit: 10})
+		_ = listed.Records.Each(func(r memory.Record) { has = append(has, fmt.Sprintf("%s=%s", r.Key, r.Value)) })
+		if restored := w.restoredRecords(w.objects, 0); fmt.Sprint(has) != history.want || fmt.Sprint(restored) != history.want {
+			t.Errorf("after %s the shard has %s, and a restore %s; want %s", name, has, restored, history.want)
+		}
+	}
+}
+
+func TestARepairKeepsACompactionOfManyMegabytes(t *testing.T) {
+	w := newWreck(t, func(c *cluster) {
+		for i := range 1500 { // more than one batch
+			c.do(in("notes", put(fmt.Sprint(i), time.Hour)))
+		}
+	})
+	ops := []wire.Op{in("notes", wire.Op{Kind: wire.EraseNamespace})}
+	w.loseAfter(func() {
+		for i := range 2 {
+			w.do(holding(strings.Repeat("x", 900<<10), put(fmt.Sprint("summary", i), time.Hour)))
+		}
+		w.doBatch(ops...)
+		ops = []wire.Op{eraseKey("none")}
+		for i := range 7 {
+			ops = append(ops, holding(strings.Repeat("x", 900<<10), put(fmt.Sprint("part", i), time.Hour)))
+		}
+		w.doBatch(ops...)
+	})
+	w.repair()
+	for _, key := range []string{"summary0", "summary1", "part0", "part6"} {
+		w.expect(key, 1)
+	}
+}
+
+func TestARestoreUntilATimeTakesNoLaterEscort(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	until := c.present()
+	c.wait(time.Second)
+	c.doBatch(put("new", time.Hour), eraseKey("none"))
+	if got := c.restoredRecords(target.Bucket, until); len(got) != 1 {
+		t.Errorf("it has %s", got)
+	}
+}
+
+func TestAnEscortIsNoiseWithoutItsBackup(t *testing.T) {
+	c, target := newClusterWithOldMemory(t, 1)
+	target.refuses = true
+	c.doBatch(holding("green tea", put("new", time.Hour)), eraseKey("old"))
+	for name, object := range target.Bucket {
+		_, packed, _ := bytes.Cut(object, []byte("\n"))
+		if !strings.Contains(name, "/notes/") {
+			continue
+		}
+		if body, err := s2.Decode(nil, packed[32:]); err != nil || bytes.Contains(body, []byte(`"items"`)) || bytes.Contains(body, []byte("green tea")) {
+			t.Errorf("%s has %s: %v", name, body, err)
+		}
+	}
+	keyless := without(target.Bucket, func(name string) bool { return backup.HoldsRows(name) && strings.Contains(name, "/escort-key-") })
+	if with, got := c.restoredRecords(target.Bucket, 0), c.restoredRecords(keyless, 0); len(with) != 1 || len(got) != 0 {
+		t.Errorf("a restore has %s, and without the key %s", with, got)
+	}
+}
+
+func TestARestoreTakesNoEscortThatARepairHasLost(t *testing.T) {
+	w := newWreck(t, saving("old"))
+	w.setLag(wire.NoIncrements)
+	key := map[string][]byte{}
+	w.loseAfter(func() { w.doBatch(put("new", time.Hour), eraseKey("old")) })
+	for name, object := range w.objects.Bucket {
+		if strings.Contains(name, "/escort-key-") {
+			key[name] = object
+			delete(w.objects.Bucket, name)
+		}
+	}
+	w.repair()
+	w.do(holding("later", put("new", 10*time.Second))) // which replaces no row, and so leaves no note
+	maps.Copy(w.objects.Bucket, key)
+	w.wait(time.Minute)
+	if got := w.restoredRecords(w.objects, 0); len(key) == 0 || len(got) != 0 {
+		t.Errorf("a restore has %s", got)
+	}
+}

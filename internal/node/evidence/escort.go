@@ -1,0 +1,40 @@
+package evidence
+
+import (
+	"maps"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+)
+
+// maxEscorted bounds the owners that a Shipper remembers. To forget one costs only bytes.
+const maxEscorted = 1024
+
+// escort reports false if the node stops.
+func (s *Shipper) escort(c *canvass) bool {
+	state := s.shard.State()
+	if state.StoreFence() < memory.EscortedErases {
+		return true
+	}
+	erasings, err := c.Erasings(state.Rules().Hasher)
+	if c.Random = s.shard.Random; len(erasings) > 0 {
+		err = s.shard.ReadRows(func(r packed.Reader) (err error) {
+			c.escorted, c.escortsAll, err = state.Escort(r, c.Shipment, erasings, s.escorted)
+			return err
+		})
+	}
+	s.shard.Stop(err)
+	return err == nil
+}
+
+// rememberEscorts spares the next erases of a busy owner the records that have gone with a shipment.
+func (s *Shipper) rememberEscorts(c *canvass) {
+	if len(c.escorted) == 0 || c.LeftEscorts() || c.Stream != s.stream {
+		return
+	}
+	if s.escorted == nil || len(s.escorted) > maxEscorted {
+		s.escorted = shard.Escorted{}
+	}
+	maps.Copy(s.escorted, c.escorted)
+}
