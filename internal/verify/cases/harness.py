@@ -127,7 +127,7 @@ class Cluster:
         self.shards, self.node_flags, self.gateway_flags = shards, node_flags, gateway_flags
         self.spawn: Callable[[str, Sequence[str]], Process] = spawn
         self.nodes: dict[int, Process] = {}
-        self.app_version, self.key = 1, ""
+        self.app_version, self.key, self.lease = 1, "", "2s"
         self.lose_witnesses()
         if start:
             self.start()
@@ -150,7 +150,7 @@ class Cluster:
 
     def start_node(self, node: int) -> None:
         peers = ",".join(f"{i}={address}" for i, address in self.addresses.items())
-        self._run_node(node, f"--id={node}", f"--peers={peers}", f"--shards={self.shards}", "--lease=2s")
+        self._run_node(node, f"--id={node}", f"--peers={peers}", f"--shards={self.shards}", f"--lease={self.lease}")
 
     def join(self, node: int, *flags: str) -> None:
         self._run_node(node, f"--join={self.seeds}", f"--listen=127.0.0.1:{next(ports)}", *flags)

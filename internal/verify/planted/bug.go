@@ -37,7 +37,6 @@ var (
 	twoLeaders = sign{"a former leader served", "had won term"}
 	diverged   = sign{"replicas differ", "state differs"}
 	lostLog    = sign{"Raft found a log cut short", "Was the raft log corrupted, truncated, or lost?"}
-	unreadable = sign{"an older replica could not apply an entry", "was logged before that fence"}
 	stuck      = sign{"no progress", "no progress"}
 	earlyErase = sign{"an erase overtook a reply", "confirmed an erase"}
 )
