@@ -13,7 +13,7 @@ type Head struct {
 	// Only a request that has one is told how it fared at the node's gates.
 	Timeout time.Duration
 	// Unhurried lets a write wait a moment for others, to share their sync.
-	// It may be set from memory.UnhurriedWrites, and needs a Timeout.
+	// It needs a Timeout.
 	Unhurried bool
 	// Patient lets a replica that knows of no leader answer only when it can name one, or after PatientHold.
 	// It may be set from memory.PatientAttempts, needs a Timeout, and takes the place of Unhurried.

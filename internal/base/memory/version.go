@@ -71,17 +71,11 @@ const (
 	// NamedBounds has a leader's claim name how long it binds the follower, which was always a second.
 	NamedBounds = CertainVersion
 
-	// ReportsOfNews has a node report a shard only until the control group has acknowledged it.
-	ReportsOfNews = CertainVersion
-
 	// LeaderZones lets an operator keep the shards' leaders in one zone.
 	LeaderZones = CertainVersion
 
 	// CertificateFloors lets an operator bar older certificates, and has nodes report theirs.
 	CertificateFloors = CertainVersion
-
-	// GatewayTenants keeps the shard map from a confined key.
-	GatewayTenants = CertainVersion
 
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
@@ -107,26 +101,14 @@ const (
 	// ImportsAsk refuses a line that an import below store floor 6 may have had, until the operator accepts it.
 	ImportsAsk = CertainVersion
 
-	// PackedMaps lets a client ask for the shard map in a form that is quick to read.
-	PackedMaps = CertainVersion
-
-	// UnhurriedWrites lets a request's frame say that its write may wait for others.
-	UnhurriedWrites = CertainVersion
-
 	// PatientAttempts lets a request's frame ask to be held until its shard has a leader.
 	PatientAttempts = CertainVersion
-
-	// ErasesTellTheirWait has the reply to an erase say how long it was held back.
-	ErasesTellTheirWait = CertainVersion
 
 	// AnnexedBodies keeps large values and embeddings in segments, beside their owners' rows.
 	AnnexedBodies = CertainVersion
 
 	// EncryptedTargets lets a new backup target be encrypted.
 	EncryptedTargets = CertainVersion
-
-	// HurriedEvidence has replicas look for a run of evidence while its mark is being written.
-	HurriedEvidence = CertainVersion
 
 	// RestoredKeys keeps the API keys at the backup target, and has a revocation wait for that.
 	RestoredKeys = CertainVersion

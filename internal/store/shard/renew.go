@@ -197,7 +197,7 @@ func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
 			return &Renewal{req: r.req, resp: wire.Refusal(errNoReadID)}
 		default:
 			r.since, r.unfinished = arrived, r.final
-			r.tentative = r.final && s.StoreFence() >= memory.WholeVersion
+			r.tentative = r.final
 		}
 	}
 	return r

@@ -19,7 +19,7 @@ func mayMissConversation(op wire.Op) bool {
 
 // doubtSpellings refuses an erase in a thread that has nothing, if it would take something under another spelling of that thread's id.
 func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) {
-	if s.rules.StoreFence() < memory.WholeConversations || !mayMissConversation(*op) {
+	if !mayMissConversation(*op) {
 		return nil
 	}
 	labels, names := op.Namespace.Labels(), s.namesInIDs(req.Owner)
@@ -50,7 +50,7 @@ func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) 
 // doubtMovedConversation is for conversations that a re-key below store floor 7 has taken out of the saver's sight.
 // A later one may bring them back, so an erase under their new names is judged as it would be under their former ones.
 func (s prover) doubtMovedConversation(req *wire.Request, op *wire.Op) (doubts []doubt) {
-	if s.rules.StoreFence() < memory.WholeConversations || op.Kind == wire.EraseOwner || op.Namespace.InsideConversation() {
+	if op.Kind == wire.EraseOwner || op.Namespace.InsideConversation() {
 		return nil
 	}
 	formers := s.underOtherNames(req, op)

@@ -51,7 +51,7 @@ func (s prover) names() *barrier.Names { return s.rules.Names() }
 
 // New returns one that has yet to be made, or nil if the request needs none.
 func New(r *rules.Rules, req *wire.Request) *Proof {
-	inConversation := r.StoreFence() >= memory.WholeConversations && slices.ContainsFunc(req.Ops, mayMissConversation)
+	inConversation := slices.ContainsFunc(req.Ops, mayMissConversation)
 	if len(r.Renames) == 0 && !mayBeMisspelled(req) && !inConversation {
 		return nil
 	}
