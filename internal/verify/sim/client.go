@@ -119,6 +119,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 	a.Derives, a.Renews, a.Guards = true, true, a.client.versions.Store >= memory.PlainVersion
 	a.AsksErases = a.client.versions.Store >= memory.WholeVersion
 	a.WideFilters = a.client.versions.Store >= memory.WideFilters
+	a.Modelless = a.client.versions.Store < memory.NamedModels
 	a.Dates = w.seed >= FirstDatedSeed && w.seed < FirstHarshSeed
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a

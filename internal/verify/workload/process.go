@@ -49,6 +49,7 @@ type Process struct {
 
 	AsksErases  bool // some of its gets ask for the last erase, which takes store version 6
 	WideFilters bool // some of its filters have $or, $not, $exists and $updated_at, and some searches a Ranking, which take store version 7
+	Modelless   bool // its embeddings name no model, as before store version 7
 	Dates       bool // its values have a date, and half of its wide filters bound that or $created_at
 
 	world *World
@@ -249,7 +250,7 @@ func (p *Process) embedding(record Record) memory.Vector {
 	for i := range floats {
 		floats[i] = p.rng.Float32() - 0.5
 	}
-	if floats[0] > 0 { // the session must drop the name below store floor 7
+	if floats[0] > 0 && !p.Modelless {
 		return memory.VectorOf(floats[:]).Of("the workload's")
 	}
 	return memory.VectorOf(floats[:])
