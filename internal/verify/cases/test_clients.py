@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from lethe import Lethe
 
-from harness import BIN, ENV, Cluster, until
+from harness import BIN, ENV, ROOT, Cluster, until
 from mocks import Relay
 
 
@@ -63,4 +63,4 @@ asyncio.run(main())
 
 def test_the_asyncio_client_works_with_eager_tasks_on_an_early_python_3_12() -> None:
     command = [str(BIN / "python/bin/python"), "-c", EAGER_PUT, Cluster().url]
-    subprocess.run(command, env=ENV, check=True)
+    subprocess.run(command, env={**ENV, "PYTHONPATH": str(ROOT / "sdk/python/src")}, check=True)

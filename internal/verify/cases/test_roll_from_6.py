@@ -37,7 +37,7 @@ def test_a_standby_at_floor_6_takes_no_backup_from_above(tmp_path: Path) -> None
     c.put("ana", "note")
     c.cli("backup", target := tmp_path / "target")
     c.stop()
-    promise("lethe floor raise" in standby.try_cli("restore", target).stderr, "it has not asked when the cluster was lost")
+    promise("lethe floor raise" in standby.try_cli("restore", target).stderr, "it has asked nothing")
     standby.raise_store_floor(7)
     standby.cli("restore", target, lost_at())
     assert standby.get("ana", "note")

@@ -32,6 +32,13 @@ def misses_in_silence(store: LetheStore, home: tuple[str, ...] = HOME) -> bool:
         return False
 
 
+def at_floor_6() -> Cluster:
+    """It serves today's package, and learns no templates."""
+    c = Cluster(version=6)
+    c.upgrade(7)
+    return c
+
+
 def upgrade_without_the_target(c: Cluster) -> Callable[[], None]:
     """The cluster then serves, but keeps no templates until the function that this returns has ended its rise."""
     c.cli("backup", target := Path("target").absolute())
@@ -99,15 +106,16 @@ def test_a_check_that_cannot_register_is_not_final_in_an_outage() -> None:
 
 
 def test_templates_that_change_with_the_raise_hide_no_item_in_silence() -> None:
-    c = Cluster(version=6)
+    c = at_floor_6()
     store_on(c, FORMER).put(HOME, "k", {})
     c.upgrade()
+    c.raise_store_floor(8)
     promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
     assert store_on(c, FORMER).get(HOME, "k")
 
 
 def test_templates_that_change_before_the_raise_hide_no_item_in_silence() -> None:
-    c = Cluster(version=6)
+    c = at_floor_6()
     store_on(c, FORMER).put(HOME, "k", {})
     end_the_rise = upgrade_without_the_target(c)
     promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
@@ -143,7 +151,7 @@ def test_templates_that_change_with_a_tenants_prefix_hide_no_item_in_silence() -
 def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
     changed: str | Callable[[str], str], version: int
 ) -> None:
-    c = Cluster(version=6) if version == 6 else Cluster()
+    c = at_floor_6() if version == 6 else Cluster()
 
     def saver_with(owner: str | Callable[[str], str]) -> LetheSaver:
         return LetheSaver(c.url, owner=owner, ttl={"default_ttl": 5})
@@ -152,6 +160,7 @@ def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
     saver_with("{owner}/*").put(thread, empty_checkpoint(), {}, {})
     if version == 6:
         c.upgrade()
+        c.raise_store_floor(8)
     with pytest.raises(InvalidRequestError, match=r"lethe templates allow .* --saver"):
         saver_with(changed).get(thread)
     assert saver_with("{owner}/*").get(thread)
