@@ -18,12 +18,13 @@ import (
 // Some notes spare a record: an extension, or a put that drops a source. The survivor has lost those writes, so its record
 // may end sooner than the journal says, and a later restore would bring it back. So each such note gets a correction.
 type CatchUp struct {
-	owner   *barrier.Owner
-	history *history
-	closing closing
-	words   lostWords
-	copies  erase.Imported
-	sparing []Note
+	owner     *barrier.Owner
+	history   *history
+	closing   closing
+	openNames []int
+	words     lostWords
+	copies    erase.Imported
+	sparing   []Note
 }
 
 func (n *Note) spares() bool { return n.Until != 0 || n.Anew }
@@ -31,7 +32,7 @@ func (n *Note) spares() bool { return n.Until != 0 || n.Anew }
 // NewCatchUp takes all the owner's missed notes, in order.
 func NewCatchUp(o *barrier.Owner, notes []Note) (c *CatchUp, err error) {
 	c = &CatchUp{owner: o, sparing: slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return !n.spares() })}
-	c.closing, notes = takeClosing(slices.Clone(notes))
+	c.closing, c.openNames, notes = takeClosing(slices.Clone(notes))
 	c.words, notes = takeWords(notes)
 	c.copies = lostCopies(notes)
 
@@ -53,6 +54,9 @@ func (c *CatchUp) Begin(b kv.Batch) error {
 	case reopenedSince:
 		o.Reopen()
 	case asInBackup:
+	}
+	for _, givenBy := range c.openNames {
+		o.OpenName(givenBy)
 	}
 
 	var items []item

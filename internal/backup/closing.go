@@ -12,14 +12,15 @@ const (
 )
 
 // takeClosing is given an owner's notes by time. It also returns those that bear on rows, in place.
-func takeClosing(notes []Note) (last closing, rest []Note) {
+func takeClosing(notes []Note) (last closing, openNames []int, rest []Note) {
 	for _, note := range notes {
 		switch {
 		case note.Closes:
 			last = closedSince
 		case note.Reopens:
-			last = reopenedSince
+			last, openNames = reopenedSince, append(openNames, note.OpenNames...)
 		}
 	}
-	return last, slices.DeleteFunc(notes, func(note Note) bool { return note.Reopens })
+	slices.Sort(openNames)
+	return last, slices.Compact(openNames), slices.DeleteFunc(notes, func(note Note) bool { return note.Reopens })
 }

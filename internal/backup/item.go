@@ -26,6 +26,7 @@ type item struct {
 	scope    memory.Hash
 	imported erase.Imported
 	sealed   []byte
+	givenBy  int
 
 	escorted bool // its record has come with an erase; that is not stored
 }
@@ -45,6 +46,7 @@ const (
 	formerOwnersItem                     // sealed
 	closedItem                           // nothing more: the owner is closed
 	misdatedItem                         // epoch, evidence with its misdate
+	openNameItem                         // givenBy
 )
 
 func (it *item) isEvidence() bool {
@@ -112,6 +114,8 @@ func (it *item) Code(c *codec.Coder) {
 	case formerOwnersItem:
 		codec.Bytes(c, &it.sealed)
 	case closedItem:
+	case openNameItem:
+		codec.Int(c, &it.givenBy)
 	default:
 		c.Require(false)
 	}
@@ -148,6 +152,10 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 		case closedItem:
 			o := v.Owner(it.place)
 			o.Close()
+			o.Save()
+		case openNameItem:
+			o := v.Owner(it.place)
+			o.OpenName(it.givenBy)
 			o.Save()
 		case recordItem, derivedItem, renewedItem, pedigreedItem:
 			v.Adopt(it.place, &it.record)

@@ -30,6 +30,8 @@ type Note struct {
 	// From store floor 7, Closes marks an erase that has closed its owner. A note that Reopens says nothing else.
 	Closes  bool `json:"closes,omitzero"`
 	Reopens bool `json:"reopens,omitzero"`
+	// OpenNames, beside Reopens, are as in erase.State. They need store floor 8.
+	OpenNames []int `json:"open_names,omitempty"`
 	// Rekeyed marks the import of a copy whose pedigree shows a re-key. It has no Scope, and needs store floor 4.
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Renames, beside it, counts this cluster's re-keys if none of them gave the copy its name.

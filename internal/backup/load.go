@@ -319,6 +319,8 @@ func (l *Loader) admit(o *owner, it *item, written memory.Time, tally *wire.Tall
 		return !o.later.supersedes(it, written != 0) && o.updateEvidence(it, written)
 	case it.kind == closedItem:
 		return o.closing == asInBackup
+	case it.kind == openNameItem:
+		return true
 	case it.kind == formerOwnersItem:
 		return !o.erasedWhole(l.plan.Places)
 	}
@@ -357,7 +359,7 @@ func (l *Loader) openOwner(place memory.Hash) (o *owner, err error) {
 	if l.Trial {
 		eras, notes, folded = withinPlan(place, eras, notes, folded)
 	}
-	o.closing, notes = takeClosing(notes)
+	o.closing, o.openNames, notes = takeClosing(notes)
 	if len(p.legs) > 0 {
 		o.reached = p.Until
 	}
@@ -404,6 +406,9 @@ func (l *Loader) beginOwner(counters item) (err error) {
 	l.add(counters)
 	if l.owner.closing == closedSince {
 		l.add(item{kind: closedItem, place: place})
+	}
+	for _, givenBy := range l.owner.openNames {
+		l.add(item{kind: openNameItem, place: place, givenBy: givenBy})
 	}
 	return nil
 }

@@ -11,7 +11,8 @@ import (
 // An owner is all that a restore knows of one, by which it judges each of its items.
 type owner struct {
 	*history
-	closing closing
+	closing   closing
+	openNames []int
 
 	// What its notes add to the evidence of imports.
 	lost      erase.Imported              // for erase.LostCopies, or zero

@@ -130,6 +130,9 @@ func (w *Writer) fill() (done bool) {
 			if o.Closed() {
 				w.add(item{kind: closedItem})
 			}
+			for _, givenBy := range o.OpenNames() {
+				w.add(item{kind: openNameItem, givenBy: givenBy})
+			}
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
 				w.add(evidenceItemOf(o.Place(), epoch, evidence))
 			}

@@ -36,6 +36,7 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 	}
 
 	g := &migration{Order: wire.MigrationOrder{Migration: spec, Seq: 1, Step: 1, Phase: wire.Check, DryRun: call.DryRun, Vetted: m.mended()}, StartedAt: m.time}
+	g.Order.KeepsClosings = m.floors.Store.Version >= memory.ClosedNames
 	if last != nil {
 		g.Order.Seq, g.Order.Step = last.Order.Seq+1, last.Order.Step+1
 	}

@@ -447,3 +447,21 @@ func TestARepairEndsASplitThatTheMapLacks(t *testing.T) {
 	w.expect("k", 1)
 	w.do(eraseKey("k"))
 }
+
+func TestARepairKeepsAClosedNameReopened(t *testing.T) {
+	w := newWreck(t, func(c *cluster) {
+		c.owner = "new:ada"
+		c.do(wire.ClosingErase())
+		rename := wire.Migration{Name: "m", Version: 2, From: wire.Pattern{Owner: new("old:{id}")}, To: wire.Pattern{Owner: new("new:{id}")}}
+		c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &rename})
+	})
+	again := put("k", time.Hour)
+	if code := w.codeOf(w.owner, again); code != wire.PastNeeded {
+		t.Fatalf("a put before the reopening gets %q", code)
+	}
+	w.loseAfter(func() { w.do(wire.Op{Kind: wire.ReopenOwner}) })
+	w.repair()
+	if code := w.codeOf(w.owner, again); code != "" {
+		t.Errorf("a put gets %q", code)
+	}
+}

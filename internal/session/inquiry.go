@@ -23,7 +23,8 @@ type inquiry struct {
 	write    *dataJob
 	places   []memory.Hash // yet to answer
 	question wire.Request
-	sent     bool // the write's own attempts may have applied
+	sent     bool      // the write's own attempts may have applied
+	past     wire.Past // so far, if a shard has asked for that
 
 	// Of a write that has been refused, and only looks up its id.
 	refusal   *memory.Error
@@ -66,6 +67,20 @@ func (j *dataJob) followRename(c *Call, routes *routes, place memory.Hash) *grou
 	c.startOver()
 	c.job, c.place = &inquiry{write: j, places: places, sent: true}, place
 	return c.job.route(c)
+}
+
+// askPast begins an inquiry whether the owner's name was closed before a rename gave it away. The answer is final too.
+func (j *dataJob) askPast(c *Call, f flight, refusal *memory.Error) {
+	routes := c.session.routes.Load()
+	givenBy, _ := routes.history.GivenBy(j.Owner)
+	places := routes.history.AbandonedPlaces(routes.Placer(), j.Owner)
+	if places == nil || givenBy == j.attempt.Past.GivenBy { // the map lacks that rename, or the shard a later one
+		c.refused(f, memory.Errorf(wire.Misrouted, "%s", refusal.Message), 0)
+		return
+	}
+	sent := c.inDoubt()
+	c.startOver()
+	c.job, c.writes = &inquiry{write: j, places: places, sent: sent, past: wire.Past{GivenBy: givenBy}}, sent
 }
 
 func (j *dataJob) formerPlaces(routes *routes) []memory.Hash {
@@ -134,8 +149,12 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 		return nil
 	}
 	c.startOver()
+	facts, _ := response.Results[0].EraseFacts()
+	q.past.Closed = q.past.Closed || facts.Has(wire.LeftClosed)
 	if q.places, c.doubt = q.places[1:], q.sent; len(q.places) == 0 {
-		c.job, c.writes = q.write, true
+		if c.job, c.writes = q.write, true; q.past.GivenBy != 0 {
+			q.write.attempt.Past = q.past
+		}
 	}
 	return nil
 }

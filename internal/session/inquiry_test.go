@@ -35,3 +35,29 @@ func expectBesideDeadFormerPlace(t *testing.T, renamedBy memory.Time, want memor
 	r.IdempotencyKey = "once"
 	w.expect(r, want)
 }
+
+func TestAPutBringsThePastOfItsNameOnceItIsAskedFor(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		w := newWorld(t)
+		w.shardMap.OwnerRenames = tenants
+		w.data = func(a attempt) outcome {
+			switch op := &a.Ops[0]; {
+			case op.Kind == wire.Recall:
+				equal(w, "the place that is asked", op.Row.Place, w.shardMap.Placer().Owner("acme:ada"))
+				results := make([]wire.Result, 1)
+				if closed {
+					results[0].SetEraseFacts(wire.LeftClosed)
+				}
+				return outcome{reply: &wire.Response{Results: results}}
+			case a.Past == wire.Past{}:
+				return refusal(wire.PastNeeded)
+			}
+			return serve(a, "fresh")
+		}
+		r := request(wire.Put)
+		r.Owner = "acme:ada"
+		w.expect(r, "")
+		equal(w, "the past", w.last().Past, wire.Past{GivenBy: 1, Closed: closed})
+		equal(w, "the id", w.last().ID, w.attempts[0].ID)
+	}
+}

@@ -350,6 +350,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.followSplit(c, f, response.SplitChild)
 	case err.Code == memory.Overloaded && j.yields(c, err):
 		c.fail(err)
+	case err.Code == wire.PastNeeded:
+		j.askPast(c, f, err)
 	case err.Code == wire.Unconfirmed:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))
 	case err.Code == wire.TooLate && j.OnlyRepeat:

@@ -148,7 +148,8 @@ func (p *RestorePlan) Allows(policy Policy) bool { return policy.Version <= p.Fe
 // Order returns the order that leaves shards at the end of the i'th rename.
 func (p *RestorePlan) Order(i int) MigrationOrder {
 	phase := map[RenameState]Phase{BothNames: Move, NewNames: Commit, OldNames: Restore}[p.Renames[i].State]
-	return MigrationOrder{Migration: p.Renames[i].Migration, Seq: uint64(i + 1), Step: uint64(i + 1), Phase: phase, Vetted: p.Renames[i].Vetted}
+	return MigrationOrder{Migration: p.Renames[i].Migration, Seq: uint64(i + 1), Step: uint64(i + 1), Phase: phase, Vetted: p.Renames[i].Vetted,
+		KeepsClosings: p.Renames[i].KeepsClosings}
 }
 
 // BackupProgress is how far a shard has come with the BackupOrder.

@@ -79,12 +79,3 @@ func (g *Guard) Code(c *codec.Coder) {
 		codec.Uint(c, &deleted.Era)
 	})
 }
-
-func (r *Request) codeGuard(c *codec.Coder) {
-	if codec.Tail(c, r.Guard != nil) {
-		if c.Decoding() {
-			r.Guard = new(Guard)
-		}
-		r.Guard.Code(c)
-	}
-}

@@ -103,6 +103,8 @@ type Rename struct {
 	Migration
 	State  RenameState `json:"state"`
 	Vetted bool        `json:"vetted,omitzero"` // as in its MigrationOrder
+
+	KeepsClosings bool `json:"keeps_closings,omitzero"` // likewise
 }
 
 // A Phase is one pass of a migration over a shard.
@@ -138,6 +140,8 @@ type MigrationOrder struct {
 	Vetted bool `json:"vetted,omitzero"`
 	// Collided has a shard whose Check has found a collision follow the rollback, though it has never moved. It needs store floor 8.
 	Collided bool `json:"collided,omitzero"`
+	// KeepsClosings says that it began at the floor of memory.ClosedNames. An earlier one has opened the names that it gave.
+	KeepsClosings bool `json:"keeps_closings,omitzero"`
 
 	// Pacing is up to the shard's leader, and may change within a step.
 	Paused        bool `json:"paused,omitempty"`

@@ -40,6 +40,7 @@ type Request struct {
 	Fingerprint uint64
 
 	Guard *Guard // of its puts, or nil
+	Past  Past   // of its Owner, once a shard has answered with PastNeeded
 }
 
 // Writes reports whether the request must go through the log.
@@ -50,6 +51,11 @@ func (r *Request) Writes() bool {
 // Saves reports whether the request brings records to store.
 func (r *Request) Saves() bool {
 	return r.has(func(op *Op) bool { return op.Kind == Put })
+}
+
+// Keeps reports whether the request saves or touches a record, which a closing forbids.
+func (r *Request) Keeps() bool {
+	return r.has(func(op *Op) bool { return op.Kind == Put || op.Kind == Touch })
 }
 
 // Reads reports whether the response may hold content, and so can lapse.
@@ -105,6 +111,9 @@ func (r *Request) Imports() bool {
 
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
+	if r.Past != (Past{}) {
+		return memory.ClosedNames
+	}
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
@@ -178,7 +187,7 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Fixed(c, r.ID[:])
 		codec.Word(c, &r.NotAfter)
 		codec.Uint(c, &r.Fingerprint)
-		r.codeGuard(c)
+		r.codeTail(c)
 	} else {
 		if codec.Int(c, &r.MaxReplyBytes); r.Renews() {
 			if codec.Word(c, &r.NotAfter); codec.Tail(c, r.ID != memory.Hash{}) {
@@ -235,7 +244,7 @@ const (
 	EraseNamespace // alone in its request
 	EraseOwner     // alone in its request; see ClosingErase
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
-	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision
+	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision; LeftClosed if it is closed
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
 	ReopenOwner    // a write that ends the owner's closing; alone in its request

@@ -169,6 +169,9 @@ const (
 
 	// ExactFilters has a filter know a time without seconds, and tell the halves of surrogate pairs apart.
 	ExactFilters = SteadyVersion
+
+	// ClosedNames keeps a name closed when a re-key gives it to another owner.
+	ClosedNames = SteadyVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

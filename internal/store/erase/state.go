@@ -47,6 +47,9 @@ type State struct {
 	Ended []EndedLifetime // from store version 6 on, oldest first; stored only beside Cascades
 
 	Closed bool // nothing is saved for the owner; from store version 7 on, and only if Packed
+
+	// OpenNames are the renames whose names for the owner are known not to be closed; from store version 8 on, and only if Packed.
+	OpenNames []int
 }
 
 // Moved counts the rows that a migration has moved, less those that have since been deleted or restored.
@@ -146,9 +149,16 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uint(c, &s.Unpacked)
 	}
 	moved, shortened, ended := s.Moved.By != 0, s.Shortened != 0, len(s.Ended) > 0 && len(s.Cascades) > 0
-	if codec.Tail(c, s.Underived || moved || shortened || ended || s.Closed) {
-		codec.Bools(c, &s.Underived, &moved, &shortened, &ended, &s.Closed)
-		c.Require(s.Underived || moved || shortened || ended || s.Closed)
+	renamed := len(s.OpenNames) > 0
+	if codec.Tail(c, s.Underived || moved || shortened || ended || s.Closed || renamed) {
+		codec.Bools(c, &s.Underived, &moved, &shortened, &ended, &s.Closed, &renamed)
+		c.Require(s.Underived || moved || shortened || ended || s.Closed || renamed)
+	}
+	if renamed {
+		for rename := range codec.All(c, &s.OpenNames) {
+			codec.Int(c, rename)
+		}
+		c.Require(len(s.OpenNames) > 0)
 	}
 	if moved {
 		codec.Int(c, &s.Moved.By)

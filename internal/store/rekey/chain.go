@@ -29,6 +29,8 @@ type step struct {
 	vetted     bool
 	ownerStage int
 	rivals     []int // the later steps that might claim a name which this one retired
+
+	keepsClosings bool
 }
 
 // extend appends a step. Finding rivals here keeps the search for a record's

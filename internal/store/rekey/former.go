@@ -63,3 +63,28 @@ func (h *History) FormerNamespaces(owner string, ns memory.Namespace) []memory.N
 	}
 	return known[1:]
 }
+
+// GivenBy returns the rename of owners, counted from 1, that last gave an owner this name. It is zero if none has.
+func (h *History) GivenBy(owner string) (rename int, keepsClosings bool) {
+	if h.renamesOwners() {
+		for i, s := range slices.Backward(h.owners.steps) {
+			if side, _, _ := h.owners.pair(i, wholeOwner(owner)); side == New {
+				return i + 1, s.keepsClosings
+			}
+		}
+	}
+	return 0, false
+}
+
+// AbandonedPlaces returns the FormerPlaces of a live name to which no name leads any more. So their closings are final.
+func (h *History) AbandonedPlaces(placer memory.Hasher, owner string) (places []memory.Hash) {
+	if _, status := h.ResolveOwner(owner); status != Live {
+		return nil
+	}
+	for _, root := range h.FormerRoots(owner) {
+		if _, isHeld := h.HolderOf(root); !isHeld {
+			places = append(places, placer.Owner(root))
+		}
+	}
+	return places
+}

@@ -44,6 +44,7 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 			return nil, fmt.Errorf("migration %d of the history: %w", i+1, err)
 		}
 		s := step{Mapping: mapping, name: rename.Name, state: rename.State, version: rename.Version, vetted: rename.Vetted, ownerStage: len(h.owners.steps)}
+		s.keepsClosings = rename.KeepsClosings
 		switch {
 		case rename.State == wire.BothNames && i == len(renames)-1:
 			h.open = mapping

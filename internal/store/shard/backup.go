@@ -157,7 +157,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 		r.UntracedUntil = plan.UntracedUntil
 		if len(plan.Renames) > 0 {
 			order := plan.Order(len(plan.Renames) - 1)
-			r.Migration, r.Vetted = &order.Migration, order.Vetted
+			r.TakeMigration(&order)
 			st.work.Migration = migrate.Run{Progress: wire.Progress{Seq: order.Seq, Step: order.Step, Done: true}, Phase: order.Phase}
 			st.work.Migration.Copyless = max(st.StoreFence(), plan.Fences.Store) >= memory.PlainVersion
 		}

@@ -29,8 +29,11 @@ func (w *writing) reopen() *memory.Error {
 	if err := w.rules.CheckOwner(w.req.Owner); err != nil {
 		return err
 	}
-	w.owner.Reopen()
-	w.notes.Reopening() // even if it was open, since the target may not know that yet
+	givenBy := w.nameInDoubt()
+	if w.owner.Reopen(); givenBy != 0 {
+		w.owner.OpenName(givenBy)
+	}
+	w.notes.Reopening(w.owner.OpenNames()) // even if it was open, since the target may not know that yet
 	return nil
 }
 

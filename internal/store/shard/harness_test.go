@@ -257,6 +257,9 @@ func (b *bench) send(req *wire.Request) *wire.Response {
 	if resp.Err != nil && resp.Err.Code == memory.Unavailable && req.Imports() && b.settleMarks() {
 		return b.send(req)
 	}
+	if resp.Err != nil && resp.Err.Code == wire.PastNeeded && req.Past == (wire.Past{}) {
+		return b.send(b.withPast(req))
+	}
 	return resp
 }
 
@@ -337,6 +340,7 @@ func (b *bench) begin(m wire.Migration, phase wire.Phase) (accepted bool) {
 	last := b.orders.Migration
 	b.orders.Migration = nextOrder(last, m, phase)
 	b.orders.Migration.Vetted = phase == wire.Check && b.orders.Fences.Store >= memory.MendedVersion || phase != wire.Check && last != nil && last.Vetted
+	b.orders.Migration.KeepsClosings = phase == wire.Check && b.orders.Fences.Store >= memory.ClosedNames || phase != wire.Check && last != nil && last.KeepsClosings
 	return b.obey()
 }
 

@@ -16,7 +16,7 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 	if w.req.Imports() {
 		w.importing, refusal = imports.Begin(w.evidence(), w.req, imports.Entry{
 			Batch: w.batch, Time: w.time, Terms: w.work.Copying.terms(), Erases: w.erases, Notes: &w.notes, Put: w.put, Renew: w.renewCopy,
-			Owners: wire.OwnersLike(w.rules.Hasher, w.req.Owner, w.look.Confined),
+			Owners: wire.OwnersLike(w.rules.Hasher, w.req.Owner, w.look.Confined), NameClosed: w.nameClosed,
 		})
 	}
 	return refusal

@@ -44,7 +44,7 @@ func (st *step) beginPhase(order *wire.MigrationOrder) error {
 	}
 	if order.Seq != run.Seq {
 		run.Begin(order, st.StoreFence())
-		return st.amend(func(r *rules.Rules) { r.Migration, r.Vetted = &order.Migration, order.Vetted })
+		return st.amend(func(r *rules.Rules) { r.TakeMigration(order) })
 	}
 	before := run.Names()
 	run.Begin(order, st.StoreFence())
@@ -88,7 +88,7 @@ func (st *step) switchNames(before wire.RenameState) error {
 		if r.Mapping().RenamesOwners() {
 			r.RenameOwners(st.time)
 		}
-		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names, Vetted: r.Vetted})
+		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names, Vetted: r.Vetted, KeepsClosings: r.KeepsClosings})
 	})
 }
 

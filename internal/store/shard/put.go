@@ -38,6 +38,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	if o.Closed() {
 		return errOwnerClosed
 	}
+	if w.nameClosed {
+		return errNameClosed
+	}
 
 	if refusal := w.checkProven(op); refusal != nil {
 		w.unproven = refusal

@@ -145,6 +145,7 @@ func (r *reading) report(o *barrier.Owner, op *wire.Op, result *wire.Result) (re
 		refusal = r.reportPurge(op, result)
 	case wire.Recall:
 		r.reportRemembered(op, result)
+		r.reportClosing(result)
 	default:
 		result.Report = codec.Append(nil, imports.EvidenceOf(r.rules, r.reader, o).Traces(r.time))
 	}

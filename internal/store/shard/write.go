@@ -44,7 +44,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
+	if refusal := cmp.Or(w.takePast(), w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
 	if response.Err = cmp.Or(resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames(), w.checkWhole()); response.Err == nil {
@@ -127,6 +127,8 @@ type writing struct {
 	traced int // sources and ancestors so far
 
 	unmended bool // it may miss rows of its thread, or move another's, so it is undone, and not remembered
+
+	nameClosed bool // though its owner may be open
 
 	gate     threadGate
 	unproven *memory.Error // the gate's refusal, which fails the whole request

@@ -20,15 +20,29 @@ def test_a_touch_hides_no_collision_from_a_rekeys_check() -> None:
     promise(c.rekey_is("refused"), "the re-key has split a thread")
 
 
-@open_bug
+def late_puts_after_a_rekey(c: Cluster) -> set[str]:
+    """Closes ten names, and gives half of them to owners who have memories."""
+    for n in range(10):
+        c.put(f"old:{n}" if n % 2 else f"old:other-{n}", "note")
+        assert c.call("/v1/erase", {"owner": f"new:{n}", "scope": "owner"})["closed"]
+    c.rekey({"owner": "old:{id}"}, {"owner": "new:{id}"})
+    return {c.insist("/v1/memories/put", {"owner": f"new:{n}", **record("late")}).code for n in range(10)}
+
+
 def test_a_rekey_opens_no_closed_name() -> None:
-    c = Cluster()
-    c.put("old:bo", "note")
-    c.put("new:bo", "note")
-    assert c.call("/v1/erase", {"owner": "new:bo", "scope": "owner"})["closed"]
-    if c.start_rekey({"owner": "old:{id}"}, {"owner": "new:{id}"}).code == "ok":
-        until(lambda: c.rekey_is("moved") or c.rekey_is("refused"))
-        promise(c.rekey_is("refused"), "late work for the erased user is saved among another's memories")
+    c = Cluster(shards=4)
+    promise(late_puts_after_a_rekey(c) == {"owner_closed"}, "late work for an erased user is saved")
+    c.put("new:other-0", "more")
+    c.call("/v1/owners/reopen", {"owner": "new:1"})
+    c.put("new:1", "more")
+    assert len(c.keys("new:1")) == len(c.keys("new:other-0")) == 2
+
+
+@open_bug
+def test_at_floor_7_a_rekey_opens_no_closed_name() -> None:
+    c = Cluster(version=7)
+    c.upgrade()
+    promise(late_puts_after_a_rekey(c) == {"owner_closed"}, "late work for an erased user is saved")
 
 
 def test_an_erase_by_a_retired_name_says_what_it_has_found() -> None:

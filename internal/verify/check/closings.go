@@ -10,10 +10,11 @@ const (
 	ClosedToAnotherName Case = "writes refused under another name than the one that was closed"
 	ClearedWhileClosed  Case = "clearings that left an owner closed"
 	Reopened            Case = "closings ended by a reopening"
+	ClosedThoughGiven   Case = "writes refused under a closed name that a re-key had given away"
 )
 
 // ClosingCases lists them in order.
-var ClosingCases = []Case{ClosedToAnotherName, ClearedWhileClosed, Reopened}
+var ClosingCases = []Case{ClosedToAnotherName, ClearedWhileClosed, Reopened, ClosedThoughGiven}
 
 // A Knock is one call for an owner with at most one record: an erase, a reopening, a get or a write.
 type Knock struct {
@@ -21,6 +22,7 @@ type Knock struct {
 	Closes bool   // it is an erase that asks for that
 	Line   bool   // it is a put by an import
 	Owner  string // the name that it went by
+	Given  bool   // a re-key has given that name to another owner since the first knock
 	End    Time
 	Err    memory.Code
 
@@ -67,6 +69,9 @@ func (d *door) explains(k *Knock, j *judge) bool {
 	case d.closed():
 		if k.Owner != d.closedAs {
 			j.test(Gone, ClosedToAnotherName)
+		}
+		if k.Given {
+			j.test(Gone, ClosedThoughGiven)
 		}
 		if k.Line {
 			return k.Err == "" && k.Verdict == wire.LineErased

@@ -4,6 +4,23 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var steadyEntryBugs = []bug{
 	{
+		name: "inquiry-overlooks-a-closed-name", promise: check.Gone,
+		mistake: "A re-key of owners opens the closed names that it gives away.",
+		edits:   []edit{{"session/inquiry.go", `q.past.Closed || facts.Has(wire.LeftClosed)`, `q.past.Closed && facts.Has(wire.LeftClosed)`}},
+	},
+	{
+		name: "one-open-name-opens-the-next", promise: check.Gone,
+		mistake: "An owner who has been renamed before opens the closed name that a later re-key gives them.",
+		edits:   []edit{{"store/shard/closed_names.go", `slices.Contains(w.owner.OpenNames(), givenBy)`, `len(slices.Clone(w.owner.OpenNames())) > 0`}},
+		test:    test{"store/shard", "TestARekeyOpensNoClosedName"},
+	},
+	{
+		name: "restore-closes-a-reopened-name", promise: check.Saved,
+		mistake: "A name that was reopened since the backup is closed again after a restore.",
+		edits:   []edit{{"backup/closing.go", `append(openNames, note.OpenNames...)`, `nil`}},
+		test:    test{"store/shard", "TestARestoreHasTheClosedNamesAsTheyAreNow"},
+	},
+	{
 		name: "templates-outlive-their-owners-key", promise: check.Gone,
 		mistake: "An erased user's name stays among the templates, though their key has been revoked.",
 		edits:   []edit{{"control/templates.go", `list.Owner != "" && !hasKey[list.Owner]`, `false`}},

@@ -19,6 +19,15 @@ func (w *world) runClosings() {
 	}
 }
 
+// runClosedNames closes names that re-keys are about to give away.
+func (w *world) runClosedNames() {
+	for ; w.now < w.calmAt; w.sleep(4 * pollEvery) {
+		c := &courier{client: w.newClient("porter", w.fleet.version)}
+		w.transfers.Add(check.JudgeClosings(w.records.Process(c.name, c.versions.App).CloseANameToCome(w.newName("audited")+".", c)))
+		c.Close(func() { c.dead = true })
+	}
+}
+
 // A porter is a courier who also checks that a restore has each closing and reopening that is confirmed.
 type porter struct{ *courier }
 

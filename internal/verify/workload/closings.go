@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +31,43 @@ func (p *Process) CloseAndReopen(owner string, t Talker) (knocks []check.Knock) 
 			knocks = append(knocks, k)
 		default:
 			return knocks
+		}
+	}
+	return knocks
+}
+
+// CloseANameToCome closes a name that the next re-key may give to another owner. If that does, it writes under the name, and reopens it.
+func (p *Process) CloseANameToCome(owner string, t Talker) (knocks []check.Knock) {
+	mayRetireIt := func(k Rekey) bool { return k.Shelf < 0 && !k.Literal && k.State != wire.RolledBack }
+	if slices.ContainsFunc(t.Releases().Rekeys, mayRetireIt) { // and its closing would follow its owner
+		return nil
+	}
+	next, prefix := len(t.Releases().Rekeys), p.world.fresh(t.Releases())+allOwners
+	settles := func(op wire.Op, given bool) bool {
+		k := knock(t, prefix+owner, op)
+		k.Given = given
+		isOvertaken := len(t.Releases().Rekeys) > next+1
+		if isOvertaken || k.Err != "" && k.Err != memory.OwnerClosed && k.Err != memory.NotFound {
+			return false
+		}
+		knocks = append(knocks, k)
+		return true
+	}
+	for op := wire.ClosingErase(); len(t.Releases().Rekeys) == next; op = (wire.Op{Kind: wire.Get, Key: "k"}) {
+		if !settles(op, false) {
+			return knocks
+		}
+		t.Pause(500 * time.Millisecond)
+	}
+	if t.Releases().Rekeys[next].To.Owner != prefix {
+		return knocks
+	}
+	for n := range 40 {
+		op, given := p.drawKnock(n), t.Releases().Rekeys[next].Active
+		if !given { // a record under the name would collide
+			t.Pause(250 * time.Millisecond)
+		} else if !op.Kind.Erases() && !settles(op, true) {
+			break
 		}
 	}
 	return knocks

@@ -59,6 +59,12 @@ const (
 	forms
 )
 
+// allOwners ends a new prefix for them.
+const allOwners = ":all:"
+
+// fresh is in the new names of the next re-key.
+func (w *World) fresh(r *Releases) string { return fmt.Sprintf("%s%d", w.mark, len(r.Rekeys)+1) }
+
 // DrawRekey appends a re-key of one of the given forms, or of any, and returns
 // the migration to start. The one before it must have ended. Whether it is
 // committed or rolled back is up to the caller, who tells Observe.
@@ -70,7 +76,7 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 	if len(among) > 0 {
 		form = among[rng.IntN(len(among))]
 	}
-	fresh := fmt.Sprintf("%s%d", w.mark, len(r.Rekeys)+1)
+	fresh := w.fresh(r)
 	k := Rekey{Name: "rekey-" + fresh, Version: version, Shelf: rng.IntN(len(w.shelves))}
 	k.From = w.layout(r, k.Shelf)
 	k.To = k.From
@@ -87,7 +93,7 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 		owner := r.aliases(w.record(rng.IntN(w.HotOwners), 0).Name, version).usual.Owner
 		k.Shelf, k.From, k.To, k.Literal = -1, Layout{Owner: owner}, Layout{Owner: owner + "~" + fresh}, true
 	case form == Owners:
-		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":all:"}
+		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + allOwners}
 	case form == Keys || k.From.Namespace.IsRoot():
 		k.To.Key = fresh + ":"
 	case form == Reclaim && len(vacant) > 0:

@@ -32,6 +32,8 @@ type Entry struct {
 	Notes  *journal.Notes
 	Put    func(*wire.Op, *wire.Result) *memory.Error // applies a Put or a Touch
 	Renew  func(*wire.Op, barrier.Live) memory.Time   // applies a Touch that keeps the revision
+
+	NameClosed bool // though its owner may be open
 }
 
 // An Import is the lines of one request.
@@ -99,7 +101,7 @@ func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
-	if im.owner.Closed() {
+	if im.owner.Closed() || im.entry.NameClosed {
 		result.Report = []byte(wire.LineErased)
 		return nil
 	}

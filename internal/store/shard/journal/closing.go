@@ -10,8 +10,8 @@ func (n *Notes) Closing() {
 }
 
 // Reopening notes that the owner is open from now on. Its answer waits for the note.
-func (n *Notes) Reopening() {
+func (n *Notes) Reopening(openNames []int) {
 	if n.on {
-		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Reopens: true})
+		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Reopens: true, OpenNames: openNames})
 	}
 }

@@ -26,8 +26,9 @@ type Rules struct {
 	Waiting        *wire.WaitingPolicies       `json:"waiting_policies,omitempty"`
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
 	Renames        []wire.Rename               `json:"renames,omitempty"`
-	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
-	Vetted         bool                        `json:"vetted,omitzero"`     // of that migration
+	Migration      *wire.Migration             `json:"migration,omitempty"`     // the latest, active or not
+	Vetted         bool                        `json:"vetted,omitzero"`         // of that migration
+	KeepsClosings  bool                        `json:"keeps_closings,omitzero"` // likewise
 	Holders        purge.Ledger                `json:"holders"`
 	SplitChild     *SplitChild                 `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
@@ -134,4 +135,9 @@ func (r *Rules) ImportsKnownFrom() memory.Time {
 func (r *Rules) Resume(from kv.Reader, id wire.GroupID, now memory.Time) error {
 	r.ownersSeenNamedBy = now
 	return errors.Join(r.recallCensuses(from), r.compile(id))
+}
+
+// TakeMigration makes an order's the latest one.
+func (r *Rules) TakeMigration(order *wire.MigrationOrder) {
+	r.Migration, r.Vetted, r.KeepsClosings = &order.Migration, order.Vetted, order.KeepsClosings
 }
