@@ -15,7 +15,7 @@ from lethe import InvalidRequestError, Lethe
 from lethe.langgraph import LetheSaver, LetheStore
 
 from harness import Cluster, binary, restored, until, within
-from verdict import open_bug, promise
+from verdict import promise
 
 HOME = "memories", "coach", "ana"
 FORMER, CHANGED = "memories/{owner}", "memories/{any}/{owner}"
