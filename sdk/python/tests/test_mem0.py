@@ -110,6 +110,53 @@ def test_unmarked_memories_follow_a_re_key_of_their_owner(tmp_path, ana):
             assert {each.value.get("data") or each.value["content"] for each in lethe.list(new)} == {SECRET}
 
 
+def test_unmarked_memories_are_the_owners_during_a_second_re_key(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster:
+        with Lethe(url := cluster.endpoints[0]) as lethe:
+            save_as_released(lethe, "old-ana", "old-ana", SECRET)
+        rename(url, "owners", "old-{id}", "mid-{id}")
+        subprocess.run(["lethe", "floor", "raise", "4", "--wait", "--evict", f"--endpoint={url}"], check=True)
+        migrate(url, "commit", "owners")
+        migrate(url, "start", "again", "--version=5", '--from={"owner":"mid-{id}"}', '--to={"owner":"new-{id}"}')
+        with Lethe(url, version=5) as lethe:
+            memory = mem0_memories().of(lethe.user("new-ana"))
+            assert texts(memory.get_all(filters={"user_id": "new-ana"})) == [SECRET]
+            memory.reset()
+            assert not lethe.list("new-ana")
+
+
+def save_only_a_message(lethe, owner, scope):
+    """As a released add does if its model draws no memory."""
+    lethe.put(owner, ["mem0", "messages", scope], "1", {"role": "user", "content": SECRET}, ttl=600)
+
+
+def test_a_reset_spares_the_unmarked_messages_of_a_user_id_without_memories(mem0, other, owner):
+    save_only_a_message(other, owner, "user_id=bo")
+    before = stored(other, owner)
+    save_as_released(other, owner, owner, "Has a bike")
+    mem0(user_id=None).reset()
+    assert stored(other, owner) == before
+
+
+@pytest.mark.parametrize(("ana", "escaped"), [("ana", "ana"), ("a=n%41", "a%3Dn%2541")])
+def test_a_delete_takes_the_unmarked_messages_of_a_renamed_owner_without_memories(tmp_path, ana, escaped):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0], version=2) as lethe:
+        save_only_a_message(lethe, f"old-{ana}", f"run_id=a&user_id=old-{escaped}")
+        rename(url, "owners", "old-{id}", "new-{id}")
+        mem0_memories().of(lethe.user(f"new-{ana}")).delete_all(run_id="a")
+        assert not lethe.list(f"new-{ana}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former name is a guest's, who has other anchors")
+def test_a_delete_by_a_former_name_takes_what_was_derived_from_an_expired_memory(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0], version=2) as lethe:
+        added = mem0_memories().of(lethe.user("old-ana", ttl=600)).add("Hi", user_id="old-ana", run_id="a", infer=False)
+        derive_from_an_expired(lethe, "old-ana", added)
+        rename(url, "owners", "old-{id}", "new-{id}")
+        mem0_memories().of(lethe.user("new-ana"), user_id="old-ana").delete_all(run_id="a")
+        assert not lethe.get("new-ana", ["profile"], "health")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new cluster has never known the former name")
 def test_unmarked_memories_of_a_renamed_owner_follow_it_to_another_cluster(endpoint, owner, tmp_path):
     with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0]) as lethe:

@@ -17,6 +17,7 @@ from contextlib import suppress
 from dataclasses import replace
 from itertools import combinations
 from typing import Any
+from urllib.parse import unquote
 
 from mem0.memory.main import _build_session_scope
 
@@ -74,8 +75,8 @@ class Scope:
         work, nothing = self.user._work, List((*self.root, _NOTICE), limit=1)
         try:
             theirs = work.run(_calls.single(work.client, name, nothing), writes=False)
-        except NameRetiredError as refusal:
-            return _successor_in(refusal) == work.owner
+        except NameRetiredError as refusal:  # while a re-key is open, the owner has two names that may succeed it
+            return (successor := _successor_in(refusal)) is not None and self._names_the_owner(successor)
         except ForbiddenError as cause:
             raise ForbiddenError(
                 f"an earlier release has saved memories here for the user_id {name!r}, which may be this owner's "
@@ -161,7 +162,10 @@ class Scope:
         of_guests = of_others if self._is_guest else of_others | {_GUEST: True}  # such a message has no user_id
         filters = zip(_OF_USERS, (of_others, of_others, of_guests), strict=True)
         lists = (List((*self.root, kind), filter=where, limit=1) for kind, where in filters)
-        return any(page.memories or page.cursor for page in self._ask(*lists))
+        if any(page.memories or page.cursor for page in self._ask(*lists)):
+            return True
+        unmarked = self._read("messages", {_GUEST: {"$nin": [True, False]}})
+        return any(_user_id_of(message) != self.user_id for message in unmarked)
 
     def _erase_keys(self, ids: Json) -> None:
         """An add may draw a memory from those that are about to go, so this ends only once it finds none."""
@@ -183,22 +187,18 @@ class Scope:
         wanted, live = _parts(_build_session_scope(ids)), {each.key for each in memories}
         return [
             *(each for each in (*memories, *entities) if self.has(each.value) and wanted <= _ids_in(each.value)),
-            *(each for each in messages if self._has_message(each) and wanted <= _parts(each.namespace[-1])),
+            *(each for each in messages if wanted <= _parts(each.namespace[-1]) and self._has_message(each)),
             *(row for row in history if row.namespace[-1] not in live),
         ]
 
     def _has_message(self, message: Memory) -> bool:
-        """Those of earlier releases have their user_id only in their namespace."""
-        if "user_id" in message.value:
-            return self.has(message.value)
-        names = (name for name, is_owners in self._is_owners_name.items() if is_owners)
-        return any(_ids_in({"user_id": name}) <= _parts(message.namespace[-1]) for name in names)
+        return self.has({"user_id": _user_id_of(message)} | message.value)
 
     # The handle holds nothing of what these two read.
 
-    def _read(self, kind: str) -> list[Memory]:
+    def _read(self, kind: str, where: Json | None = None) -> list[Memory]:
         work, namespace = self.user._work, (*self.root, kind)
-        wanted = Wanted(List(namespace, order="key"))
+        wanted = Wanted(List(namespace, filter=where, order="key"))
         plan = read_whole(work.client, work.owner, Get(namespace, "-"), [wanted], lambda snapshot: snapshot.lists[0])
         return work.run(plan, writes=False)
 
@@ -207,10 +207,16 @@ class Scope:
         return work.run(_calls.batch(work.client, work.owner, ops), writes=False)
 
 
-def _successor_in(refusal: NameRetiredError) -> object:
+def _successor_in(refusal: NameRetiredError) -> str | None:
     """The name is quoted as in Go, which escapes more than JSON does, and only as Python would."""
     _, _, quoted = str(refusal).partition("; use ")
-    return ast.literal_eval(quoted) if quoted else None
+    return str(ast.literal_eval(quoted)) if quoted else None
+
+
+def _user_id_of(message: Memory) -> str | None:
+    """Those of earlier releases have it only in their namespace."""
+    ids = (part.partition("=") for part in _parts(message.namespace[-1]))
+    return next((unquote(id) for name, _, id in ids if name == "user_id"), None)
 
 
 def _ids_in(value: Json) -> set[str]:
