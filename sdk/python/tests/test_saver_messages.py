@@ -6,6 +6,7 @@ import enum
 import random
 import uuid
 
+import ormsgpack
 import pytest
 from langchain_core.messages import AIMessage, AIMessageChunk, HumanMessage, RemoveMessage, SystemMessage, ToolMessage
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
@@ -96,3 +97,24 @@ def test_a_private_attribute_of_a_message_is_not_stored():
         message = usual.model_copy()
         message._token = "not for the disk"
         assert _codec.Codec(serde).dump(message) == serde.dumps_typed(message)
+
+
+BLOCKS = [{"type": "text", "text": "Booked"}]
+
+
+@pytest.mark.parametrize(
+    ("kind", "name", "fields"),
+    [
+        ("ai", "AIMessage", {"contentBlocks": BLOCKS}),
+        ("tool", "ToolMessage", {"contentBlocks": BLOCKS, "tool_call_id": "1"}),
+        ("ai", "AIMessage", {}),
+    ],
+)
+def test_a_snapshot_that_javascript_has_saved_without_contents_has_them(kind, name, fields):
+    """As the last saver of store version 7 wrote it."""
+    message = ormsgpack.Ext(
+        5, ormsgpack.packb([f"langchain_core.messages.{kind}", name, fields, "model_validate_json"])
+    )
+    snapshot = ormsgpack.packb(ormsgpack.Ext(7, ormsgpack.packb([message])))
+    [read] = _codec.Codec(JsonPlusSerializer()).load(("msgpack", snapshot)).value
+    assert (read.content, read.model_extra) == (fields.get("contentBlocks", []), {})

@@ -116,6 +116,17 @@ def test_a_handed_guard_knows_of_that_delete_though_its_givers_clock_is_ahead(st
         graph.invoke(say("queued"), on(f"{owner}/trip"))
 
 
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the worker's own delete excuses no handed read")
+def test_a_worker_starts_over_a_thread_that_its_guards_run_has_read(saver, store, graph, owner):
+    def request(_):
+        graph.get_state(on(f"{owner}/trip"))
+        return store.guard_for(owner)
+
+    with store.resume(RunnableLambda(request).invoke(None)):
+        saver.delete_thread(f"{owner}/trip")
+        graph.invoke(say("summary"), on(f"{owner}/trip"))
+
+
 def test_a_handed_guard_minds_no_delete_before_its_run(store, graph, other, owner):
     delete_elsewhere(other, owner)
     with store.resume(RunnableLambda(store.guard_for).invoke(owner)):

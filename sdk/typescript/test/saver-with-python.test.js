@@ -7,7 +7,7 @@ import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
-import { AIMessage, AIMessageChunk, HumanMessage, ToolMessage } from "@langchain/core/messages";
+import { AIMessage, AIMessageChunk, ChatMessage, HumanMessage, ToolMessage } from "@langchain/core/messages";
 import { Annotation, Command, emptyCheckpoint, interrupt, Send, START, StateGraph } from "@langchain/langgraph";
 import { StaleEpochError } from "@lanternway/lethe";
 import { LetheSaver } from "@lanternway/lethe/langgraph";
@@ -352,6 +352,36 @@ test("a snapshot of a DeltaChannel leaves Python's messages as they are", async 
   const inPython = `[[m.type.replace("AIMessageChunk", "ai"), m.content, m.id, [c["args"] for c in getattr(m, "tool_calls", [])]] for m in ${messages}]`;
   assert.deepEqual(await python(inPython), state.messages.map(parts));
   assert.deepEqual((await graph.getState(on(id))).values.messages.map(parts), state.messages.map(parts));
+});
+
+const blocks = () => [{ type: "text", text: "Booked" }];
+const MADE_OTHERWISE = {
+  "of blocks": () => new AIMessage({ contentBlocks: blocks() }),
+  "a tool's, of blocks": () => new ToolMessage({ contentBlocks: blocks(), tool_call_id: "1" }),
+  "without content": () => new AIMessage({ tool_calls: [{ id: "1", name: "book", args: {} }] }),
+  "cut within an emoji": () => new AIMessage("Booked 😀".slice(0, -1)),
+};
+
+for (const [kind, state] of Object.entries(STATES)) {
+  for (const [name, make] of Object.entries(MADE_OTHERWISE)) {
+    test(`both read the content of JavaScript's message: ${kind}, ${name}`, async () => {
+      const [id, graph] = [newId(), chat([answer], state).compile({ checkpointer: saver })];
+      await python(`texts(graphs["${kind}"].invoke(say("book it"), on("${id}")))`);
+      await graph.invoke({ messages: [make()] }, on(id));
+      for (let turn = 0; turn < 6; turn++) await graph.invoke(say("thanks"), on(id));
+      assert.deepEqual(texts((await graph.getState(on(id))).values)[2], make().content);
+      assert.deepEqual(await python(`texts(graphs["${kind}"].get_state(on("${id}")).values)[2]`), make().content);
+    });
+  }
+}
+
+openBug("a snapshot leaves Python's messages as they are, beside any of JavaScript's", /has changed them/, async () => {
+  const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
+  await python(`texts(graphs["delta"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
+  await graph.invoke({ messages: [new ChatMessage("Be brief", "developer")] }, on(id));
+  for (let turn = 0; turn < 6; turn++) await graph.invoke(say("thanks"), on(id));
+  const messages = `graphs["delta"].get_state(on("${id}")).values["messages"]`;
+  assert.ok(await python(`repr(${messages}[:4]) == repr(${ODD_MESSAGES})`), "JavaScript has changed them");
 });
 
 /** Gives a graph of one step, whose channels take any value. */

@@ -14,6 +14,8 @@ const [PYDANTIC_MODEL, NUMPY_ARRAY, DELTA_SNAPSHOT] = [5, 6, 7];
 type Fields = Record<string, unknown>;
 
 const BYTE_ORDER_MARK = "\ufeff";
+/** In JSON, which escapes no other surrogate. */
+const HALF_A_PAIR = /(?<!\\)(\\\\)*\\ud[89a-f]/;
 
 /** The bytes that messages were read from. */
 const origins = new WeakMap<messages.BaseMessage, ExtData>();
@@ -98,7 +100,9 @@ function asPythons(message: unknown, integers: LongIntegers): ExtData | undefine
   if (!messages.BaseMessage.isInstance(message)) return undefined;
   const [name, fields] = [(message.constructor as typeof messages.BaseMessage).lc_name(), plainFieldsOf(message)];
   if (!fields || !/^(Human|AI|System|Tool)Message(Chunk)?$/.test(name)) return undefined;
-  const text = JSON.stringify(fields);
+  // One that was made of blocks, or of nothing, was given no content.
+  const text = JSON.stringify({ ...fields, content: message.content, contentBlocks: undefined });
+  if (HALF_A_PAIR.test(text)) return undefined; // UTF-8 has no form for it
   if (integers.restoredIn(text) !== text) return undefined; // only JSON gets the digits of long integers back
   const model = [
     `langchain_core.messages.${message.type}`,

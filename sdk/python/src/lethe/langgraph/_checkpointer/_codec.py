@@ -51,7 +51,7 @@ class Codec:
     def _load_slowly(self, item: Typed) -> Any:
         if self.is_javascripts(item[0]):
             return _javascript.load(self._inner, item[1])
-        return self._inner.loads_typed(item)
+        return _javascript.with_contents(self._inner.loads_typed(item))
 
     def _dump_for_good(self, value: object) -> Typed:
         """A bytearray is its own serialization, and may yet change."""

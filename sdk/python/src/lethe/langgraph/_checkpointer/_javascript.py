@@ -29,13 +29,28 @@ def load(serde: SerializerProtocol, data: bytes) -> Any:
     return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
 
 
+def with_contents(value: Any) -> Any:
+    """The last saver of store version 7 put a message into a snapshot with "contentBlocks" in place of its content."""
+    if type(value) is _DeltaSnapshot and type(value.value) is list:
+        for message in value.value:
+            if isinstance(message, BaseMessage):
+                blocks = (message.model_extra or {}).pop("contentBlocks", None)
+                if blocks is not None or "content" not in vars(message):
+                    message.content = blocks or []
+    return value
+
+
 def _number(digits: str) -> int | float:
     """JavaScript writes a float below 1e21 without an exponent, and MessagePack has no integer that large."""
     return whole if (whole := int(digits)) in _PACKED_INTEGERS else float(digits)
 
 
 def _acceptable(fields: Json) -> Json:
-    """A message refuses a field that is undefined, a tool's call without an id, and a count of tokens that is null."""
+    """A message refuses a field that is undefined, no content, a call without an id, and a count that is null."""
+    match fields:
+        case {"lc": 1, "id": ["langchain_core", "messages", _], "kwargs": dict(given)}:
+            if not given.keys() & {"content", "content_blocks"} and fields["id"][-1] != "RemoveMessage":
+                given["content"] = []
     match fields:
         case {"lc": 1, "kwargs": {"tool_calls": list(calls)}}:
             calls[:] = [{"id": None} | call for call in calls]

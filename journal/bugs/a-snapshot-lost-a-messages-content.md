@@ -1,0 +1,16 @@
+# JavaScript's snapshot lost a message's content
+
+**Found by** a tester of the clients, who sent 40 kinds of message through a thread of both languages, with and without a snapshot.
+
+**How it showed.** After JavaScript's snapshot of a `DeltaChannel`, Python found no content in a message that was made with `contentBlocks`, and each of its turns failed. A tool's output read as the text `None`.
+A text that was cut within an emoji became three replacement characters, and Python could not read the thread. A message that was made without content failed Python in any channel.
+
+**Cause.** A snapshot [in Python's form](a-turn-in-one-language-changed-the-others-messages.md) took the fields that a message was made with, and those need not include `content`. MessagePack's library writes half a surrogate pair as invalid UTF-8.
+
+**Fix.** The form always has the message's content. A message with half a pair has no such form, so its snapshot takes JSON. Python finds the blocks in the snapshots that are stored already, and takes no content for an empty list, as JavaScript does.
+
+**Not mended.** A half pair that `623c70bf` has stored in a snapshot still stops Python, until that message is removed.
+
+**Still open.** A snapshot that takes JSON spoils what JSON cannot hold in Python's messages. A fix needs a form with items of both languages, which released packages could not read.
+
+**Tests:** `both read the content of JavaScript's message` and the open `a snapshot leaves Python's messages as they are, beside any of JavaScript's` in `saver-with-python.test.js`, and `test_a_snapshot_that_javascript_has_saved_without_contents_has_them`.
