@@ -482,6 +482,57 @@ def test_a_turn_holds_the_sessions_that_it_lists(endpoint, other, owner, lister,
     on_a_loop(turn)(endpoint, other, owner)
 
 
+@pytest.mark.parametrize("deleter", ["another", "turn"])
+@pytest.mark.parametrize("read", ["get", "list", "recall"])
+def test_a_turn_holds_what_it_reads_in_another_app(endpoint, other, owner, read, deleter):
+    from google.adk.errors import StaleSessionError
+
+    async def turn(lethe, _, owner):
+        adk, clinic = Adk(lethe, owner), Adk(lethe, owner)
+        clinic.user["app_name"] = "clinic"
+
+        async def earlier():
+            await clinic.say(session := await clinic.create(title=SECRET), SECRET)
+            await clinic.memory.add_session_to_memory(session)
+
+        await without_context(earlier())
+        await adk.say(trip := await adk.create(), "What did we talk about?")
+        reads = {"get": clinic.get, "list": lambda: clinic.sessions.list_sessions(**clinic.user)}
+        assert SECRET in str(await reads.get(read, lambda: clinic.recall(SECRET))())
+        delete = clinic.sessions.delete_session(**clinic.user, session_id="trip")
+        await (delete if deleter == "turn" else without_context(delete))
+        with nullcontext() if deleter == "turn" and read != "recall" else pytest.raises(StaleSessionError):
+            await adk.say(trip, SECRET)
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_turn_saves_no_memory_in_another_app_after_a_clearing(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), SECRET)
+    other.clear_owner(adk.owner)
+    with pytest.raises(StaleSessionError):
+        await adk.memory.add_memory(app_name="clinic", user_id=trip.user_id, memories=[entry(SECRET)])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its first append makes a read a turn")
+@on_a_loop
+async def test_a_turn_holds_a_session_that_it_reads_before_its_first_event(lethe, other, owner):
+    """As a plugin's on_user_message_callback does."""
+    from google.adk.errors import StaleSessionError
+
+    adk = Adk(lethe, owner)
+    await without_context(adk.create("health", title=SECRET))
+    trip = await adk.create()
+    title = (await adk.get("health")).state["title"]
+    await without_context(adk.sessions.delete_session(**adk.user, session_id="health"))
+    with pytest.raises(StaleSessionError):
+        await adk.say(trip, title)
+
+
 @on_a_loop
 async def test_a_turn_may_delete_a_session_that_it_has_read(lethe, other, owner):
     adk = Adk(lethe, owner)

@@ -118,6 +118,7 @@ class LetheMemoryService(BaseMemoryService):
 
     def _callers_beside(self, work: Work, app_name: str, user_id: str) -> list[Visit]:
         callers = possible_callers(lambda visit: self._sessions._is_for(visit, app_name, user_id))
+        callers += self._sessions._turns_elsewhere(app_name, user_id)
         return [visit for visit in callers if visit.log.work is not work]
 
     async def _save(self, work: Work, app_name: str, user_id: str, plan: Callable[[list[Work]], Plan[None]]) -> None:

@@ -107,7 +107,7 @@ class LetheSessionService(BaseSessionService):
             raise InvalidRequestError("no list spans owners; give a user_id, and find the users with Lethe.owners")
         root, app_state = _state.root(app_name), await self._app_state(app_name)
         # Only those that it knows: to list sessions and delete one is what other requests do all the time.
-        turns = possible_readers(lambda turn: is_known(turn) and self._is_for(turn, app_name, user_id))
+        turns = self._known_turns(app_name, user_id)
 
         def build(snapshot: Snapshot) -> ListSessionsResponse:
             records: dict[Labels, list[Memory]] = {}
@@ -119,7 +119,7 @@ class LetheSessionService(BaseSessionService):
                     state = shared | _state.in_records(records.get(_state.own(head.namespace), ()))
                     sessions.append(_session(app_name, user_id, head.namespace[-1], state, head))
                     for turn in turns:
-                        turn.looked_at.add(head.namespace[-1])
+                        turn.looked_at.add(head.namespace)
                         with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
                             turn.log.work.hold(snapshot.found, [(name_of(head), head.revision, Kind.SOURCELESS)])
             return ListSessionsResponse(sessions=sorted(sessions, key=lambda each: (each.last_update_time, each.id)))
@@ -134,7 +134,7 @@ class LetheSessionService(BaseSessionService):
         turns = [turn for turn in self._turns_beside(visit, user_id) if is_known(turn)]
         erased = await self._client._arun(visit.log.clear())
         for turn in turns:  # one may delete a session that it has looked at, and go on
-            if visit.log.id in turn.looked_at:
+            if visit.log.namespace in turn.looked_at:
                 turn.log.work.excuse(erased, visit.log.namespace)
 
     async def get_user_state(self, *, app_name: str, user_id: str) -> dict[str, Any]:
@@ -173,7 +173,15 @@ class LetheSessionService(BaseSessionService):
     def _turns_beside(self, visit: Visit, user_id: str) -> list[Visit]:
         """Gives those of the user's other sessions that may be making this call."""
         turns = possible_readers(lambda turn: self._is_for(turn, visit.app_name, user_id))
-        return [turn for turn in turns if turn.log.id != visit.log.id]
+        return [turn for turn in turns if turn.log.id != visit.log.id] + self._turns_elsewhere(visit.app_name, user_id)
+
+    def _known_turns(self, app_name: str, user_id: str) -> list[Visit]:
+        """Gives those that this task has taken part in, of any app that keeps the user with the same owner."""
+        ours = self._client, self._owner(app_name, user_id)
+        return possible_readers(lambda turn: is_known(turn) and (turn.log.work.client, turn.log.work.owner) == ours)
+
+    def _turns_elsewhere(self, app_name: str, user_id: str) -> list[Visit]:
+        return [turn for turn in self._known_turns(app_name, user_id) if turn.app_name != app_name]
 
     async def _read(
         self, visit: Visit, user_id: str, config: GetSessionConfig, turns: Sequence[Visit] = ()
@@ -187,7 +195,7 @@ class LetheSessionService(BaseSessionService):
                 return None
             visit.user_deadline.see(view.others)
             for turn in turns:
-                turn.looked_at.add(log.id)
+                turn.looked_at.add(log.namespace)
                 with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
                     log.hold_for(turn.log.work, view)
             visit.created, visit.keys = times_in(head).created, keys_in(view)

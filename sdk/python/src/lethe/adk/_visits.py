@@ -20,6 +20,7 @@ from google.adk.sessions import Session
 
 from .._clock import elapsed
 from .._errors import LetheError
+from .._guard.notes import Labels
 from .._results import Memory
 from .._user.layout import fields
 from .._user.log import Head, Log, View
@@ -65,7 +66,7 @@ class Visit:
     reader: "ref[asyncio.Task[Any]] | None" = field(default_factory=_this_task)
     is_displaced: bool = False  # a context that had made no append to it has turned to another session
     spawner: "Visit | None" = None  # the turn that started the reader's task; it counts until this one is a turn
-    looked_at: set[str] = field(default_factory=set)  # the other sessions that its turn may have read
+    looked_at: set[Labels] = field(default_factory=set)  # the other sessions that its turn may have read
 
     def has_kept_its_context(self) -> bool:
         """The task that has read it still runs, and only it and its children have appended. So its calls know it."""
