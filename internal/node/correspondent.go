@@ -57,6 +57,7 @@ func (c correspondent) Rejoin(now time.Duration) (err error) {
 		g.touch()
 		err = cmp.Or(err, g.replica.Rejoin(now))
 	}
+	c.n.identity.Sponsorship = nil // saved only after the replicas, which a crash would otherwise leave current
 	return cmp.Or(err, c.n.forgetUnserved())
 }
 
@@ -79,7 +80,9 @@ func (c correspondent) SaveMeetings(met map[wire.NodeID]peers.Meeting) error {
 
 func (c correspondent) Accepts(mail *wire.Mail) bool {
 	c.n.stop(c.n.checkPeersBinary(mail))
-	c.n.peer(mail.From).binary = mail.StoreVersion
+	peer := c.n.peer(mail.From)
+	peer.binary, peer.incarnation = mail.StoreVersion, mail.FromIncarnation
+	c.n.sponsoring.kept.follow(mail)
 	return c.n.err == nil
 }
 

@@ -27,8 +27,9 @@ func (n *Node) HandOver() (done bool) {
 		}
 		sentLastParcel := n.keeper.Leave(now)
 		done = done && (sentLastParcel || now >= n.leaveBy)
+		done = n.takeSponsorIfDue(done, now) && done
 	})
-	return done || n.err != nil
+	return done || n.err != nil || n.sponsoring.done
 }
 
 func (g *group) answersBatches() bool {

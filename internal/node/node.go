@@ -84,6 +84,7 @@ type Config struct {
 	LongRun      int           // committed writes from which a shard applies them in a job; 0 is apply.LongRun
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
+	TokenLasts   time.Duration // how long a sponsor vouches for a store, on all nodes alike; 0 is ten minutes
 	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
 	// Turn it on in tests, on some replicas only, as the simulator does. What it catches was not measured.
 	AlwaysLooks bool // take no leader's word that a name is new, so that state hashes check it
@@ -204,6 +205,7 @@ type Node struct {
 	entryRoom      [4 << 10]byte
 	beatAt         time.Duration
 	latestPresent  memory.Time // that a read may have had, though the clock has since gone back
+	sponsoring     sponsoring
 	markedFloor    memory.Version
 	err            error
 }
@@ -213,6 +215,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
+	cfg.TokenLasts = cmp.Or(cfg.TokenLasts, 10*time.Minute)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	store, err := openRows(cfg, keys)
@@ -294,6 +297,7 @@ func (n *Node) Tick() {
 		n.bookmarkTime(now)
 		n.askTargetForTime(now)
 		n.vet(now)
+		n.awaitVerdict(now)
 		n.lookForSuccessor(now)
 		for _, g := range n.sleep.awake {
 			g.tick(now)
@@ -354,7 +358,7 @@ func (n *Node) NextTick() time.Duration {
 
 // run is the way into every piece of work on the loop.
 func (n *Node) run(f func(now time.Duration)) {
-	if n.err != nil {
+	if n.err != nil || n.sponsoring.done {
 		return
 	}
 	defer func() {

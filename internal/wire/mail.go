@@ -88,6 +88,10 @@ const (
 	DispatchTopic                       // Dispatch
 	WitnessTopic                        // Dispatch
 	KeysSavedTopic                      // KeysSaved
+	TokenAskTopic                       // Voucher, empty
+	TokenTopic                          // Voucher
+	VerdictAskTopic                     // Voucher
+	VerdictTopic                        // Voucher
 )
 
 // A Letter is one message in a Mail.
@@ -261,6 +265,12 @@ func (f *Confirmation) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Round)
 	codec.Uint(c, &f.Term)
 }
+
+// A Voucher has the token that a sponsor gives a node which stops, or zero for none.
+type Voucher struct{ Token uint64 }
+
+// Code is the binary form.
+func (v *Voucher) Code(c *codec.Coder) { codec.Uint(c, &v.Token) }
 
 // A Chunk is one part of a group's state on its way to a replica that is too far
 // behind for the log, below store floor 5.
