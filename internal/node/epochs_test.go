@@ -74,8 +74,9 @@ func TestNoReplyShowsAnEpochThatTheTargetLacks(t *testing.T) {
 }
 
 // newClusterOwingAnErase has its owner at epoch 2, and only epoch 1 at the target.
-func newClusterOwingAnErase(t *testing.T) (_ *cluster, mendTarget func()) {
-	c, target := newClusterWithTarget(t)
+func newClusterOwingAnErase(t *testing.T, floor memory.Version) (_ *cluster, mendTarget func()) {
+	c := newClusterAt(t, floor)
+	target := c.setTarget()
 	saving("first", "second")(c)
 	c.do(eraseKey("first"))
 	if target.down = true; c.confirms(eraseKey("second")) {
@@ -96,7 +97,7 @@ func (c *cluster) responseTo(frame []byte) (resp wire.Response) {
 }
 
 func TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget(t *testing.T) {
-	c, mendTarget := newClusterOwingAnErase(t)
+	c, mendTarget := newClusterOwingAnErase(t, memory.ShownEpochs-1)
 	req, anothers := c.newRequest(put("note", time.Hour)), c.newRequest(put("note", time.Hour))
 	req.Fingerprint, anothers.Fingerprint, anothers.Owner = 1, 1, "another"
 	frame := req.Frame()
@@ -117,8 +118,44 @@ func TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget(t *testing.T) {
 	c.expect("note", 1)
 }
 
+func TestKeyedWritesAreServedWhileTheTargetLacksTheirOwnersErase(t *testing.T) {
+	for name, since := range map[string]time.Duration{"at once": 100 * time.Millisecond, "later": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c, target := newClusterWithIncrements(t, 3)
+			saving("first", "second", "kept")(c)
+			c.do(eraseKey("first"))
+			target.down = true
+			c.leader().begin(c.request(eraseKey("second")))
+			c.wait(since)
+			var frames [][]byte
+			for _, ops := range [][]wire.Op{{put("note", time.Hour)}, {get("kept"), put("other", time.Hour)}} {
+				req := c.newRequest(ops...)
+				req.Fingerprint = 1
+				frames = append(frames, req.Frame())
+			}
+			expect := func(when string) {
+				for _, frame := range frames {
+					if resp := c.responseTo(frame); resp.Err != nil || resp.Epoch != 1 || resp.Results[len(resp.Results)-1].Epoch != 1 || resp.Unshipped != 0 {
+						t.Fatalf("%s a write gets %+v", when, resp)
+					}
+				}
+			}
+			expect("in the outage")
+			target.down = false
+			c.wait(2 * time.Second)
+			expect("after the outage")
+			c.leader().kill()
+			c.wait(5 * time.Second)
+			expect("at the next leader")
+			if epoch := c.shownEpoch(put("new", time.Hour)); epoch != 2 {
+				t.Errorf("a new put shows epoch %d", epoch)
+			}
+		})
+	}
+}
+
 func TestARefusalNamesNoEpochThatTheTargetLacks(t *testing.T) {
-	c, _ := newClusterOwingAnErase(t)
+	c, _ := newClusterOwingAnErase(t, memory.StoreVersion)
 	fact := put("fact", time.Hour)
 	fact.IfEpoch = new(uint64(1))
 	for _, ops := range [][]wire.Op{{fact}, {put("note", time.Hour), fact}} {

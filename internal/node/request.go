@@ -193,6 +193,10 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 
 // answer is the way of every reply, so that none shows an epoch which could be given out again.
 func (req *request) answer(resp *wire.Response) {
+	if unshipped := resp.Unshipped; unshipped != 0 {
+		resp.Unshipped = 0
+		req.lowerEpochs(resp, unshipped-1)
+	}
 	s := req.shard
 	if s == nil || s.evidence.HasShippedEpochs(resp) {
 		req.send(resp)
@@ -220,12 +224,16 @@ func (req *request) answerWithoutTarget(resp *wire.Response) {
 	case req.Writes() && hasKey:
 		req.send(wire.Refusal(evidence.ErrEpochOverdue))
 	default:
-		if tell := s.node.cfg.BeforeLowering; tell != nil {
-			tell(resp, req.Present)
-		}
-		s.evidence.LowerEpochs(req.wire(), resp)
+		req.lowerEpochs(resp, s.evidence.LastShipped(resp))
 		req.send(resp)
 	}
+}
+
+func (req *request) lowerEpochs(resp *wire.Response, to uint64) {
+	if tell := req.shard.node.cfg.BeforeLowering; tell != nil {
+		tell(resp, req.Present)
+	}
+	evidence.LowerEpochs(req.wire(), resp, to)
 }
 
 func (req *request) send(resp *wire.Response) {

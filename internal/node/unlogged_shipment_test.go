@@ -3,9 +3,10 @@ package node_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -24,28 +25,42 @@ func (m markingTarget) Put(name string, data []byte) error {
 
 func TestTheNextLeaderShowsTheEpochOfAConfirmedErase(t *testing.T) {
 	c, target := newClusterWithIncrements(t, 3)
-	c.erasesInAHandover(target)
+	c.mustPass(c.erasesInAHandover(target, c.request(eraseKey("old"))))
+	c.showsEpoch(1)
 }
 
 func TestTheNextLeaderShowsTheEpochOfAConfirmedEraseThoughMailIsLost(t *testing.T) {
-	if openbug.Reproduces(t, "a get shows epoch 0") {
-		return
-	}
 	c, target := newClusterWithIncrements(t, 3)
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.ShippedTopic }
-	c.erasesInAHandover(target)
+	erase := c.request(eraseKey("old"))
+	if code := c.erasesInAHandover(target, erase); code != "" {
+		if code != memory.OutcomeUnknown {
+			t.Fatalf("the erase gets %s, which no session repeats", code)
+		}
+		c.bucket, target.down = target, false
+		c.wait(2 * time.Second)
+		if resp := c.responseTo(erase); resp.Err != nil {
+			t.Fatalf("its repeat gets %v", resp.Err)
+		}
+		target.down = true
+	}
+	c.showsEpoch(1)
 }
 
 // erasesInAHandover has the target go away just after it has taken the evidence.
-func (c *cluster) erasesInAHandover(target *parcelTarget) {
+func (c *cluster) erasesInAHandover(target *parcelTarget, erase []byte) memory.Code {
 	saving("kept")(c)
 	former := c.leader()
 	c.bucket = markingTarget{target, func() {
 		target.down = true
 		former.Post(func() { former.node.HandOver() })
 	}}
-	c.mustPass(former.begin(c.request(eraseKey("old")))())
-	if epoch := c.shownEpoch(get("kept")); epoch != 1 {
+	return former.begin(erase)()
+}
+
+func (c *cluster) showsEpoch(want uint64) {
+	c.Helper()
+	if epoch := c.shownEpoch(get("kept")); epoch != want {
 		c.Errorf("a get shows epoch %d", epoch)
 	}
 }

@@ -52,7 +52,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.codeHead(c)
 	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
-	if codec.Tail(c, e.Look.Fresh != Fresh{} || e.Look.Effect != nil || e.Look.Confined != 0 || e.Look.Key != "" || e.Aim != nil) {
+	if codec.Tail(c, e.Look.Fresh != Fresh{} || e.Look.Effect != nil || e.Look.Confined != 0 || e.Look.Key != "" || e.Look.Unshipped != 0 || e.Aim != nil) {
 		e.Look.Code(c)
 	}
 	if codec.Tail(c, e.Aim != nil) {

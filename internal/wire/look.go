@@ -11,6 +11,8 @@ type Look struct {
 	Confined int
 	// Key is the one that has let an erase in, from store version 7 on. Nor could a replica find that out.
 	Key KeyID
+	// Unshipped is the owner's first epoch that the backup target lacks, if the write is to be answered without it. It needs store version 8.
+	Unshipped uint64
 }
 
 // Fresh says that no row up to a revision of a write's owner has a name that it puts, so
@@ -25,8 +27,8 @@ type Fresh struct {
 func (l *Look) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Fresh.Revision)
 	codec.Int(c, &l.Fresh.Renames)
-	hasEffect, confined, hasKey := l.Effect != nil, l.Confined != 0, l.Key != ""
-	if codec.Bools(c, &l.Fresh.Open, &hasEffect, &confined, &hasKey); hasEffect {
+	hasEffect, confined, hasKey, unshipped := l.Effect != nil, l.Confined != 0, l.Key != "", l.Unshipped != 0
+	if codec.Bools(c, &l.Fresh.Open, &hasEffect, &confined, &hasKey, &unshipped); hasEffect {
 		codec.Bytes(c, &l.Effect)
 		c.Require(l.Effect != nil)
 	}
@@ -37,5 +39,9 @@ func (l *Look) Code(c *codec.Coder) {
 	if hasKey {
 		codec.String(c, &l.Key)
 		c.Require(l.Key != "")
+	}
+	if unshipped {
+		codec.Uint(c, &l.Unshipped)
+		c.Require(l.Unshipped != 0)
 	}
 }

@@ -12,9 +12,10 @@ Its repeat has the result once the target is back. The stored words of `stale_ep
 **Tried first.** To withhold the result of every write was simpler, but failed three tests which demand that a plain put goes on in an outage. A write without a key is answered only once, so it is still lowered.
 
 **Not chosen.** The exact epoch in a put's reply would bring back the older bug, since a handle bases its guard on that.
-To keep the lowered epoch with the outcome would serve all puts, but changes what an entry stores, and so waits for store version 8.
-Nothing that is stored today says whether an erase had been shipped when a put applied.
 
-**Cost.** During an outage of the target, an owner with an unconfirmed erase gets no write with a key acknowledged, and the Python and TypeScript clients give each write one. Before, only the guarded ones failed. Other owners are served.
+**From store floor 8.** To withhold cost that owner every write from Python and TypeScript for the whole outage. Now the leader puts the owner's first unshipped epoch into the write's entry, and the log keeps it with the outcome. Every attempt's reply is lowered by that.
+While shipments fail or are over half a second late, such a write waits for the target before it is logged, and not after. The stored epochs stay exact, since a repeated batch's reads go by them.
 
-**Tests.** `TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget` and `TestARefusalNamesNoEpochThatTheTargetLacks`.
+**Cost.** A write that was logged before the target seemed to be away is still withheld, as the erase beside it is. On a slow target, a write beside its owner's erase takes one commit longer.
+
+**Tests.** `TestAPutAndItsRepeatShowOneEpochAcrossAnOutageOfTheTarget` at floor 7, `TestKeyedWritesAreServedWhileTheTargetLacksTheirOwnersErase` and `TestARefusalNamesNoEpochThatTheTargetLacks`. The simulator compares the epochs that repeats show.

@@ -1,17 +1,14 @@
-# A restore to before a prune goes by an old deadline
+# A restore to before a prune went by an old deadline
 
-**Found by** a tester of the connectors. It is open.
+**Found by** a tester of the connectors.
 
-**Cause.** A [prune](restore-loses-a-pruned-conversation.md) takes each emptied record out of its thread, with the deadline that it had. A restore gives the backup's record that deadline, and no later change of the thread reaches it. A restore cannot tell this from a program that takes a record out of a thread on purpose.
+**How it showed.** The restore brought back a thread that had been shortened since the prune, and lost one that had been extended.
 
-**Tried.** With `expires_with` on the emptied records, the test passes, and so do the other 28 tests of prunes that were run. It was not kept, for three reasons that come from reading:
+**Cause.** A [prune](restore-loses-a-pruned-conversation.md) takes each emptied record out of its thread, with the deadline that it had. A restore gave the backup's record that deadline, and no later change of the thread reached it.
 
-- Each put sets the whole thread's deadline. A renewal changes no revision, so no check sees one that comes between the prune's listing and its puts, and the prune would end a thread that is in use early.
-- The put counts as a write for policies, so a prune would prolong a thread under a cap.
-- The emptied records would live as long as the thread, and never go from one that stays in use.
+**Fix.** From store floor 8, a put that takes a record of a conversation out of its thread leaves no evidence of its deadline if its value has `lethe:emptied`. A restore then keeps the backup's record in the thread.
+The store knew the saver's namespaces already. Going by the value needs no new field in the API, and so serves the released packages too. Prunes from below that floor keep their evidence.
 
-The first two would harm running clusters, where this bug needs a restore.
+**Tried first.** With `expires_with` on the emptied records, the test passes too. But each put sets the whole thread's deadline, so a prune beside a renewal would end a thread early, and one under a policy would prolong it.
 
-**What a fix needs.** Store version 8: a put that empties a record and leaves no evidence of a deadline, so that a restore keeps the backup's record in its thread.
-
-**Test.** `test_a_restore_to_before_a_prune_goes_by_the_threads_deadline` is expected to fail.
+**Tests.** `test_a_restore_to_before_a_prune_goes_by_the_threads_deadline` and `TestARestoreThatLacksAPruneGoesByTheThreadsDeadline`.

@@ -8,6 +8,7 @@
 
 **Fix.** That leader now tells the other voters, in the letter by which replicas tell outsiders how far a journal has been shipped. A node of `8f6e57b7` only looks at the target on it. It costs two letters in such a handover.
 
-**Still open.** The letter is lost if the leader is cut off. An epoch that is too low only makes a guard refuse. The whole fix is to leave those erases in doubt, which needs no new store version. It was not built, since each handover during a shipment would then cost a batch that erases its reads.
+**Second fix.** The letter is lost if the leader is cut off. So an erase is now confirmed only once the log says that it was shipped. A former leader waits up to a second to see the next one log that, and otherwise answers `outcome_unknown`, which a session repeats.
+A handover thus costs a batch that erases its reads nothing, unless its node is cut off or leaves the shard just then.
 
-**Tests.** `TestTheNextLeaderShowsTheEpochOfAConfirmedErase`. `TestTheNextLeaderShowsTheEpochOfAConfirmedEraseThoughMailIsLost` is expected to fail.
+**Tests.** `TestTheNextLeaderShowsTheEpochOfAConfirmedErase` and `TestTheNextLeaderShowsTheEpochOfAConfirmedEraseThoughMailIsLost`.

@@ -23,6 +23,9 @@ func (ns Namespace) HasOwnerLabel() bool { return slices.Contains(ns.Labels(), O
 // Conversations is the first label of what LangGraph's saver keeps. The second is a thread's whole id.
 const Conversations = "checkpoints"
 
+// EmptiedField is in the value of a record whose content the saver has pruned.
+const EmptiedField = "lethe:emptied"
+
 // ConversationAdvice is for the refusal of a name that spells such an id otherwise.
 const ConversationAdvice = "LangGraph's saver keeps a thread's whole id as one label, in which a template's owner is the text " + OwnerLabel
 

@@ -137,6 +137,12 @@ const (
 	// ProvenExtents marks a restore whose reported time is known to hold for every shard.
 	ProvenExtents = SteadyVersion
 
+	// ShownEpochs keeps with a write's outcome the epoch that it shows because the backup target lacks a later one.
+	ShownEpochs = SteadyVersion
+
+	// UnnotedPrunes has a restore that lacks a conversation's prune keep the pruned records in their thread.
+	UnnotedPrunes = SteadyVersion
+
 	// JointSwaps makes most of the voters that stay a quorum while a voter is replaced.
 	JointSwaps = SteadyVersion
 

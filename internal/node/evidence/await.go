@@ -128,16 +128,25 @@ func (s *Shipper) awaitUntil(note Note, giveUpAt time.Duration, done func(unconf
 		return
 	}
 	s.waiting = append(s.waiting, awaited)
-	s.loop.At(giveUpAt, func(time.Duration) {
-		if i := slices.Index(s.waiting, awaited); i >= 0 {
-			s.waiting = slices.Delete(s.waiting, i, i+1)
-			done(s.unconfirmed())
-		}
-	})
+	s.giveUp(awaited, giveUpAt)
 	s.loop.At(s.loop.Now(), s.Ship) // after the other entries that apply with this one
 }
 
-func (s *Shipper) unconfirmed() *memory.Error {
+func (s *Shipper) giveUp(awaited *awaitedNote, at time.Duration) {
+	s.loop.At(at, func(time.Duration) {
+		if i := slices.Index(s.waiting, awaited); i >= 0 {
+			s.waiting = slices.Delete(s.waiting, i, i+1)
+			awaited.done(s.unconfirmed(awaited.Note))
+		}
+	})
+}
+
+var errUnlogged = memory.Errorf(memory.OutcomeUnknown, "the backup target has the evidence, but the leader could not log that")
+
+func (s *Shipper) unconfirmed(note Note) *memory.Error {
+	if note.stream == s.journal().Stream && !s.Lacks(note) {
+		return errUnlogged
+	}
 	return memory.Errorf(wire.Unconfirmed, "this has taken effect, and no read returns what it erased or ended. "+
 		"But its acknowledgement waits for the backup target (%s), and until then a restore could undo it. "+
 		"Repeat it once the target is back; `lethe backup status` shows when", s.cause())
@@ -164,7 +173,7 @@ func (s *Shipper) settle(a *awaitedNote) (ended bool) {
 		a.done(nil)
 	case !s.shard.State().Founded(): // and so has no journal, whether or not the shard has
 		a.done(errStateGone)
-	case s.Lacks(a.Note), a.stream == s.stream && a.number > max(s.released, s.shard.State().Journal().Shipped):
+	case s.Lacks(a.Note), a.stream == s.stream && a.number > s.shard.State().Journal().Shipped:
 		return false
 	default:
 		a.done(nil)

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -12,7 +13,8 @@ import (
 // and a guard that held that one would miss the new erase. So no reply shows an epoch whose evidence the
 // target may lack. It waits for the shipment. Once the target has been away for as long as an erase waits,
 // it shows the last epoch that is there. An epoch that is too low only makes a guard refuse.
-// But a write with an idempotency key must show the same result at each repeat, so its result is withheld.
+// But a write with an idempotency key must show the same result at each repeat. So its entry says which epochs it leaves
+// out, and that is kept with its outcome. If it was logged before the target seemed to be away, its result is withheld.
 
 // ErrEpochOverdue replaces that result.
 var ErrEpochOverdue = memory.Errorf(wire.Unconfirmed, "this has taken effect, but its acknowledgement waits for the backup target, "+
@@ -66,16 +68,38 @@ func (s *Shipper) AwaitEpochs(resp *wire.Response, done func(shipped bool)) {
 	default:
 		j, release := state.Journal(), s.holdReply(resp.Place)
 		s.awaitUntil(Note{j.Stream, j.Last.Note}, now+left, func(unconfirmed *memory.Error) {
-			release(unconfirmed == nil)
-			done(unconfirmed == nil)
+			shipped := unconfirmed == nil || unconfirmed == errUnlogged
+			release(shipped)
+			done(shipped)
 		})
 	}
 }
 
-// LowerEpochs has a response show no epoch beyond the target's. It leaves those that name an erase: the request's
+// Unshipped returns an owner's first epoch that the target lacks, or zero if there is none or the target does not seem to be away.
+// It also reports whether replies no longer wait for that.
+func (s *Shipper) Unshipped(place memory.Hash, now time.Duration) (epoch uint64, late bool) {
+	lag := s.Lag(now)
+	if lag == 0 || lag < Retry && s.failure == nil {
+		return 0, false
+	}
+	if s.indexOverdue() {
+		return 1, false // AwaitEpochs goes on with the index
+	}
+	if shipped := s.shippedEpoch(s.shard.Shown(), place, math.MaxUint64); shipped < math.MaxUint64 {
+		return shipped + 1, lag >= patience
+	}
+	return 0, false
+}
+
+// LastShipped returns the highest of a response's epochs that the target has.
+func (s *Shipper) LastShipped(resp *wire.Response) uint64 {
+	return s.shippedEpoch(s.shard.Shown(), resp.Place, lastEpoch(resp))
+}
+
+// LowerEpochs has a response show no epoch beyond one. It leaves those that name an erase: the request's
 // own are confirmed by now, and the one that a get has found is nothing to base a put on.
-func (s *Shipper) LowerEpochs(req *wire.Request, resp *wire.Response) {
-	readAt, shipped := resp.Epoch, s.shippedEpoch(s.shard.Shown(), resp.Place, lastEpoch(resp))
+func LowerEpochs(req *wire.Request, resp *wire.Response, shipped uint64) {
+	readAt := resp.Epoch
 	resp.Epoch = min(readAt, shipped)
 	for i := range resp.Results {
 		switch result, kind := &resp.Results[i], req.Ops[i].Kind; {

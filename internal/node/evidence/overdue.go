@@ -3,6 +3,7 @@ package evidence
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -35,6 +36,10 @@ type overdue struct {
 func (s *Shipper) Adopted(next *shard.State) {
 	if next.Journaled().HasShippedRules() {
 		s.overdue.clear.Store(next.Rules())
+	}
+	before := s.logged
+	if s.logged = next.Journal().Shipped; s.logged > before && !s.logging && len(s.waiting) > 0 { // the next leader has logged it
+		s.loop.At(s.loop.Now(), func(time.Duration) { s.Settle() })
 	}
 }
 

@@ -81,7 +81,7 @@ type Shipper struct {
 
 	stream   wire.Stream
 	shipped  uint64 // of that stream; the log may not say so yet
-	released uint64 // as far as that has been logged, or could not be
+	logged   uint64 // as the last state said
 	waiting  []*awaitedNote
 	held     map[memory.Hash]*heldReplies
 	owed     journal.Owed
@@ -119,7 +119,7 @@ func (s *Shipper) read(f func(kv.Reader) error) (ok bool) {
 func (s *Shipper) journal() backup.Journal {
 	j := s.shard.State().Journal()
 	if j.Stream != s.stream {
-		s.stream, s.shipped, s.released, s.failure = j.Stream, 0, 0, nil
+		s.stream, s.shipped, s.failure = j.Stream, 0, nil
 		s.sight.seen, s.sight.asked, s.escorted = 0, 0, nil
 	}
 	j.Shipped = max(j.Shipped, s.shipped)
@@ -313,28 +313,32 @@ func (s *Shipper) logShipped(now time.Duration) {
 	if s.logging || j.Shipped <= s.shard.State().Journal().Shipped {
 		return
 	}
-	release := func() {
-		if s.stream == j.Stream {
-			s.released = j.Shipped
-			s.tellIfUnlogged(j)
-		}
-		if s.Settle(); s.shipped > s.released {
+	over := func() {
+		switch {
+		case s.journal().Stream != j.Stream:
+		case j.Shipped > s.shard.State().Journal().Shipped:
+			s.passOn(s.journal())
+		case s.shipped > j.Shipped:
 			s.loop.At(now, s.logShipped)
 		}
+		s.Settle()
 	}
-	if s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, release); !s.logging {
-		release()
+	if s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, over); !s.logging {
+		over()
 	}
 }
 
-// tellIfUnlogged is for a leader whose term has ended first. If the target went away, the next would take those erases for unconfirmed.
-func (s *Shipper) tellIfUnlogged(j backup.Journal) {
-	if j.Shipped <= s.shard.State().Journal().Shipped {
-		return
-	}
+// passOn is for a leader whose term has ended first. It has the next one log the shipment, and confirms nothing until then:
+// if that one did not hear of it and the target went away, it would take those erases for unconfirmed.
+func (s *Shipper) passOn(j backup.Journal) {
 	for _, id := range s.shard.Roster().Voters {
 		if id != s.node {
 			s.shard.Tell(id, wire.ShippedTopic, &wire.Sighting{Stream: j.Stream.ID, Note: j.Shipped, Adoptions: s.watch().Adoptions})
+		}
+	}
+	for _, awaited := range s.waiting {
+		if !s.Lacks(awaited.Note) {
+			s.giveUp(awaited, s.loop.Now()+2*Retry)
 		}
 	}
 }

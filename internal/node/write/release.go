@@ -75,7 +75,7 @@ func (w *Write) release(at time.Duration, resp *wire.Response) {
 
 // answerBatch does the waiting for its epochs first, while its validity can still be extended.
 func (w *Write) answerBatch(resp *wire.Response) {
-	if shipper := w.shard.evidence; shipper.HasShippedEpochs(resp) {
+	if shipper := w.shard.evidence; resp.Unshipped != 0 || shipper.HasShippedEpochs(resp) {
 		w.answerFresh(resp)
 	} else {
 		shipper.AwaitEpochs(resp, func(bool) { w.answerFresh(resp) })

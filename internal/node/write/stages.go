@@ -21,6 +21,7 @@ func (w *Write) pass(now time.Duration) Verdict {
 		(*Write).look,    // What do its puts replace?
 		(*Write).ready,   // Is the evidence indexed, and is there a lane for the reads?
 		(*Write).screen,  // Is it a repeat, late or shut out?
+		(*Write).epochs,  // Must it be answered without an erase that the target lacks?
 		(*Write).follow,  // Is the import that it names in the log?
 		(*Write).preview, // Might it read an expired record?
 		(*Write).order,   // Is it this owner's turn, and is the erase proved?
@@ -176,6 +177,23 @@ func (w *Write) ready(time.Duration) Verdict {
 		return Refuse(errStopping)
 	default:
 		w.Validity = max(w.Validity, leastValidity(w.wire()))
+	}
+	return Next
+}
+
+// epochs has a write that may be repeated wait for a failing target before it is logged, and not after. Its outcome can then say what it shows.
+func (w *Write) epochs(now time.Duration) Verdict {
+	s := w.shard
+	if w.Fingerprint == 0 || w.Erases() || s.log.State().StoreFence() < memory.ShownEpochs {
+		return Next
+	}
+	switch epoch, late := s.evidence.Unshipped(w.Place, now); {
+	case late:
+		w.entry.Look.Unshipped = epoch
+	case epoch != 0 && !w.awaitedTarget:
+		w.awaitedTarget = true
+		s.evidence.AwaitEpochs(&wire.Response{Place: w.Place, Epoch: epoch}, func(bool) { s.Loop.Post(w.Run) })
+		return Wait
 	}
 	return Next
 }

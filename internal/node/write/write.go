@@ -130,6 +130,8 @@ type Write struct {
 	previewed  bool          // its reads, while the present was unsure
 	unshowable *memory.Error // why they cannot be answered
 
+	awaitedTarget bool // for an erase of its owner
+
 	refusal   *memory.Error // that its entry stands for
 	stoodIn   bool          // so what was logged before it has applied
 	term      uint64        // in which it was logged

@@ -91,6 +91,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if req.Renews() && st.StoreFence() >= memory.MendedVersion {
 		response.Now = st.time // for the renewals of all its attempts
 	}
+	response.Unshipped = st.look.Unshipped
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, ErasedNamespace: req.Ops[0].Kind == wire.EraseNamespace,

@@ -8,7 +8,7 @@ var restoreBugs = []bug{
 		name: "lost-mark-undoes-an-erase", promise: check.Gone,
 		mistake: "A restore takes a final run without its mark only as far as it has the writes before it.",
 		edits:   []edit{{"backup/unmarked.go", `mark = r.last`, `_ = r.last`}},
-		test:    test{"node", "TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost"},
+		sign:    sign{"an erase that a lost mark undoes", "a lost mark undoes"},
 	},
 	{
 		name: "early-run-is-final", promise: check.Saved,
@@ -27,5 +27,29 @@ var restoreBugs = []bug{
 		mistake: "No backup comes in time to replace one that has a former retention.",
 		edits:   []edit{{"control/retention.go", `min(every, retention/2)`, `max(every, retention/2)`}},
 		test:    test{"control", "TestEachBackupKeepsTheShortestRetentionSinceItWasTaken"},
+	},
+	{
+		name: "repeat-shows-the-exact-epoch", promise: check.Linearizable,
+		mistake: "A write's outcome is stored without the epoch that its reply leaves out.",
+		edits:   []edit{{"store/shard/write.go", `response.Unshipped = st.look.Unshipped`, `defer func() { response.Unshipped = st.look.Unshipped }()`}},
+		test:    test{"node", "TestKeyedWritesAreServedWhileTheTargetLacksTheirOwnersErase"},
+	},
+	{
+		name: "unlogged-shipment-confirms", promise: check.Linearizable,
+		mistake: "A former leader confirms an erase whose shipment no log has.",
+		edits:   []edit{{"node/evidence/await.go", `a.number > s.shard.State().Journal().Shipped`, `s.logging && a.number > s.shard.State().Journal().Shipped`}},
+		test:    test{"node", "TestTheNextLeaderShowsTheEpochOfAConfirmedEraseThoughMailIsLost"},
+	},
+	{
+		name: "prune-leaves-its-deadline", promise: check.Gone,
+		mistake: "A restore gives a pruned record the deadline that its thread had at the prune.",
+		edits:   []edit{{"store/shard/prune.go", `fields[memory.EmptiedField] != nil`, `false`}},
+		test:    test{"store/shard", "TestARestoreThatLacksAPruneGoesByTheThreadsDeadline"},
+	},
+	{
+		name: "any-put-passes-for-a-prune", promise: check.Gone,
+		mistake: "A put that takes a record out of a conversation on purpose leaves no evidence.",
+		edits:   []edit{{"store/shard/prune.go", `fields[memory.EmptiedField] != nil`, `true`}},
+		test:    test{"store/shard", "TestARestoreThatLacksAPruneGoesByTheThreadsDeadline"},
 	},
 }

@@ -49,6 +49,7 @@ type keeping struct {
 	lastRead     []sighting
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	exactEpochs  exactEpochs
+	shownEpochs  map[keyedWrite]uint64
 	epochs       map[memory.Hash]uint64 // of each owner's last erase that was acknowledged or shown
 
 	written       []check.Written
@@ -206,8 +207,12 @@ func (w *world) confirmed(ops []wire.Op, resp *wire.Response) {
 	if w.epochs[resp.Place] = max(w.epochs[resp.Place], resp.Results[i].Epoch); !w.oneIn(4) {
 		return
 	}
-	if r := w.restoreNow(); r != nil && r.owner(resp.Place).Epoch < resp.Results[i].Epoch {
+	undoes := func(r *restored) bool { return r != nil && r.owner(resp.Place).Epoch < resp.Results[i].Epoch }
+	switch r := w.restoreNow(); {
+	case undoes(r):
 		w.fail("restore: the acknowledged erase of epoch %d at %s is undone", resp.Results[i].Epoch, resp.Place)
+	case r != nil && undoes(w.restoreWithFormerMarks(r.plan.Backup)):
+		w.fail("restore: a lost mark undoes the acknowledged erase of epoch %d at %s", resp.Results[i].Epoch, resp.Place)
 	}
 }
 

@@ -215,6 +215,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		w.wrote(event, ended.Reply().Place)
 		w.acknowledged(call.Ops, ended.Reply().Response)
 		w.confirmed(call.Ops, ended.Reply().Response)
+		w.checkRepeatsEpoch(call.ID, call.Ops, ended.Reply().Response)
 		w.noteShownEpochs(call.Ops, ended.Reply().Response)
 		if a.last {
 			w.sighted(ended.Reply().Response)

@@ -64,3 +64,26 @@ func (w *world) noteShownEpochs(ops []wire.Op, shown *wire.Response) {
 		w.epochs[shown.Place] = epoch
 	}
 }
+
+// A keyedWrite is a put under an idempotency key. After a repair, a repeat may apply anew and get another revision.
+type keyedWrite struct {
+	place    memory.Hash
+	key      string
+	revision uint64
+}
+
+// checkRepeatsEpoch compares what the checker does not see: the epochs as they were shown.
+func (w *world) checkRepeatsEpoch(key string, ops []wire.Op, shown *wire.Response) {
+	i := slices.IndexFunc(ops, func(op wire.Op) bool { return op.Kind == wire.Put })
+	if key == "" || i < 0 {
+		return
+	}
+	id, epoch := keyedWrite{shown.Place, key, shown.Results[i].Revision}, shown.Results[i].Epoch
+	if first, repeats := w.shownEpochs[id]; repeats && first != epoch {
+		w.fail("repeat: a put at %s showed epoch %d, and its repeat shows %d", shown.Place, first, epoch)
+	}
+	if w.shownEpochs == nil {
+		w.shownEpochs = map[keyedWrite]uint64{}
+	}
+	w.shownEpochs[id] = epoch
+}

@@ -9,7 +9,7 @@ from conftest import dev
 from test_saver import chat, on, saver_on, say, texts
 from test_saver_rules import lethe, lost_now
 
-from lethe import NotFoundError, Put
+from lethe import Put
 
 ONE = "--nodes=1", "--shards=1"
 TRIP = on("ana/trip")
@@ -43,7 +43,6 @@ def turn(cluster, text, seconds=math.inf, *, then_prune=False):
             saver.prune(["ana/trip"])
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, NotFoundError), reason="pruned records leave their thread")
 @pytest.mark.parametrize(("at_the_prune", "later", "left"), [(math.inf, 1, []), (3, math.inf, ["first"])])
 def test_a_restore_to_before_a_prune_goes_by_the_threads_deadline(tmp_path, at_the_prune, later, left):
     with dev(tmp_path / "old", *ONE) as old:
