@@ -10,7 +10,7 @@
 //	identity/about                       its date, or its folder's inode, tells the target from a copy
 //	pulse                                when its cluster was last alive
 //	reserve/                             filler, which gives its room to evidence once the target is full
-//	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
+//	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal; -early follows if it went ahead of increments
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
 //	evidence/STREAM/SHARD/end/FLAG-N     what the shard has found since adoption N
 //	evidence/STREAM/adoptions            the last adoption that was made here

@@ -88,8 +88,7 @@ func (s *Shipment) Escort(e Erasing, escort Escort, o *barrier.Owner, since memo
 func (s *Shipment) LeftEscorts() bool { return s.escorts.left }
 
 // putWithEscorts lets no large escort take the room that a full target keeps for erases.
-func (s *Shipment) putWithEscorts(b Bucket, bare []json.RawMessage) error {
-	name := s.runName(s.Shipped+1, s.Last.Note)
+func (s *Shipment) putWithEscorts(b Bucket, name string, bare []json.RawMessage) error {
 	if len(s.escorts.byNote) == 0 {
 		return putOnReserve(b, name, bare)
 	}

@@ -44,6 +44,15 @@ func ReadFamily(b Bucket, stream uint64, shard wire.GroupID) error {
 	return j.family(Position{Shard: shard}, func(Note) {})
 }
 
+// LastFinal returns how far a journal counts without any mark.
+func LastFinal(b Bucket, stream uint64, shard wire.GroupID) (uint64, error) {
+	runs, err := listRuns(b, stream, shard)
+	if err != nil {
+		return 0, err
+	}
+	return lastFinal(b, runs, 0)
+}
+
 // CountUnmarked returns how many of some notes without a mark a restore takes.
 func CountUnmarked(notes []Note, mark Watermark, reaches ...wire.Reach) (int, error) {
 	a := arrivals{reaches, func() ([]Watermark, error) { return []Watermark{mark}, nil }}

@@ -26,12 +26,17 @@ type finality struct {
 	Final bool `json:"final"`
 }
 
+// earlySuffix keeps a former leader's run, which may come late, from replacing a final one. Every binary lists such a name as a run.
+const earlySuffix = "-early"
+
 func (s *Shipment) putRun(b Bucket, final bool) error {
-	notes := s.Notes
-	if last := len(notes) - 1; final && last >= 0 {
+	name, notes := s.runName(s.Shipped+1, s.Last.Note), s.Notes
+	if last := len(notes) - 1; !final {
+		name += earlySuffix
+	} else if last >= 0 {
 		notes = append(notes[:last:last], withField(notes[last], "final", true))
 	}
-	return s.putWithEscorts(b, notes)
+	return s.putWithEscorts(b, name, notes)
 }
 
 // withField takes a note that the shard has encoded.

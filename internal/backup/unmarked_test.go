@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -31,5 +32,15 @@ func TestARestoreTakesUnmarkedNotesOnlyWithTheWritesBeforeThem(t *testing.T) {
 		if got != c.want || err != nil {
 			t.Errorf("%s: it takes %d notes, want %d (%v)", name, got, c.want, err)
 		}
+	}
+}
+
+func TestALateEarlyRunLeavesTheFinalOne(t *testing.T) {
+	b := ownedTarget(t)
+	late := backup.Shipment{Watch: *ship(t, b, backup.Position{Shard: 1}, 0, backup.Note{}), Notes: []json.RawMessage{wire.JSON(backup.Note{})}, Early: true}
+	late.Shipped = 0
+	must(t, late.Send(b))
+	if last, err := backup.LastFinal(b, lostStream, 1); last != 1 || err != nil {
+		t.Errorf("the journal is final up to note %d (%v)", last, err)
 	}
 }

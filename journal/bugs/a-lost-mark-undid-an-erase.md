@@ -9,8 +9,10 @@
 **Fix.** A run of notes says that it is final, and then counts without a mark. One that waits for no increment is final at once. Any other is written again, beside its mark.
 Older binaries pass over the word, so it needs no floor. The runs that `623c70bf` has written lack it, and are read as before: to take them all would tear batches, which needs no fault of the target.
 
+**What failed first.** The simulator, which now repeats its restores with the marks put back, found a paused leader whose early run came late and replaced the final one. An early run now has a name of its own. To write it only where none is would list a whole folder each time.
+
 **Not chosen.** A run could name the increments that it waits for. But an erase is confirmed without them if they fail.
 
-**Cost.** One more write for a shipment that waits for increments. On S3 it goes beside the mark.
+**Cost.** A shipment that waits for increments takes one more write, which on S3 goes beside the mark, and its voters look only after that.
 
-**Test.** `TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost`.
+**Tests.** `TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost` and `TestALateEarlyRunLeavesTheFinalOne`.

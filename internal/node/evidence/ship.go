@@ -197,7 +197,7 @@ func (s *Shipper) Ship(now time.Duration) {
 //	3. reads the claim             checks, and reads the claim
 //
 // Each reads the claim only after the notes are at the target that it sees.
-// Escorts take a read of their key first. If any is left out, the leader sends the increments that the erases spare before the mark.
+// Escorts take a read of their key first. If any is left out, the leader sends the increments that the erases spare before the mark, and asks after it.
 func (s *Shipper) send(c *canvass) {
 	var awaited memory.Time
 	if !c.escortsAll {
@@ -209,7 +209,7 @@ func (s *Shipper) send(c *canvass) {
 		if err := c.Send(b); err != nil {
 			return err
 		}
-		if c.Hurried {
+		if c.Hurried && !c.Early { // voters look for the final run
 			s.loop.Post(func(now time.Duration) { s.openCanvass(c, now) })
 		}
 		if awaited != 0 {
