@@ -43,6 +43,8 @@
 //   - backup: A backup to a directory. From then on erases wait for their evidence.
 //   - purge: A record is saved and erased, with --purge-within 8s. Once its receipt says purged, no file of
 //     any node may hold it.
+//   - repair: After all else, and not in an upgrade, a node misses moves, erases and shortened deadlines. Two
+//     others of a shard are then lost for good, and it is repaired.
 //
 // Nodes keep logs of 100 entries, so that they use snapshots, and compare their state hashes every 10 s.
 //

@@ -115,6 +115,9 @@ func (d *drill) play(ctx context.Context) (err error) {
 			err = d.round(ctx, func(ctx context.Context) error { return scene.play(d, ctx) })
 		}
 	}
+	if err == nil && chosen(d.Faults, repairFault) && d.OldBinary == "" {
+		err = d.playRepair(ctx)
+	}
 	return err
 }
 

@@ -37,6 +37,7 @@ const (
 	ofClients      // gateways and workers
 	ofUpkeep       // no harm, but work that must get done under the others
 	lanes
+	afterAll // no lane: it has a scene of its own
 )
 
 // plannedRestart is the fault that must not fail a single call.
@@ -73,6 +74,7 @@ var faults = []fault{
 	{name: "split", run: (*blow).splitShard, lane: ofUpkeep},
 	{name: "purge", run: (*blow).purge, lane: ofUpkeep},
 	{name: "backup", run: (*blow).takeBackup, lane: ofUpkeep},
+	{name: repairFault, lane: afterAll, joins: true},
 }
 
 // FaultNames lists the faults that Options.Faults may name.
