@@ -24,6 +24,7 @@ An **escort** is rows, and not changes: the live records that the owner has put 
 | Notes stand in for lost writes | A record meets only those after its escort's time, and erases by its epoch. |
 | A row may be ahead of the notes that are shipped | One of a later epoch or of later names stays behind. |
 | A repaired or restored cluster's evidence speaks only for rows that it had | A restore takes no escort from the time that a repair has lost, and goes through a restored cluster only if that took them too. |
+| That cluster may end such a record by its new source or thread, and the first version then restored the older one | An escort's record replaces the older ones even if it has ended. A restore that takes no escorts still lets no older record outlive those that an earlier restore took. |
 | A busy owner would send the same records with each erase | The leader remembers how far each owner's have gone. |
 | A full target keeps its last room for erases | Up to 4 KB may use it. Larger escorts stay behind. |
 

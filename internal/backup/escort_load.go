@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,20 +18,36 @@ type placedEscort struct {
 	place memory.Hash
 }
 
-// wantsEscort reports whether one has records that a route lacks, and for which the later evidence speaks.
-func (l *Loader) wantsEscort(r *route, e *placedEscort) bool {
+// An escortUse is what a restore does with one.
+type escortUse uint8
+
+const (
+	noEscort escortUse = iota
+	takenEscort
+	// Its records are left out, but an earlier restore has taken them. So no older one of their names may outlive them.
+	bindingEscort
+)
+
+// useOf takes one only if it has records that a route lacks, and for which the later evidence speaks.
+func (l *Loader) useOf(r *route, e *placedEscort) escortUse {
 	lost := func(f wire.Fork) bool { return e.wasLost(e.place, f) }
-	if !l.plan.Escorts || e.Time <= r.Until || e.Time > l.plan.Time || slices.ContainsFunc(l.plan.Forks, lost) {
-		return false
+	if e.Time <= r.Until || e.Time > l.plan.Time || slices.ContainsFunc(l.plan.Forks, lost) {
+		return noEscort
 	}
 	at := wire.Range{First: e.place.Point(), Last: e.place.Point()}
 	tookEscorts := func(start wire.Reach) bool { return start.Escorts && start.Range.Overlaps(at) }
+	takes, binds := l.plan.Escorts, false
 	for i, starts := range l.source.starts {
-		if e.Time > l.source.startOf(i, at) && !slices.ContainsFunc(starts, tookEscorts) {
-			return false
-		}
+		took := slices.ContainsFunc(starts, tookEscorts)
+		takes, binds = takes && (took || e.Time <= l.source.startOf(i, at)), binds || took
 	}
-	return true
+	switch {
+	case takes:
+		return takenEscort
+	case binds:
+		return bindingEscort
+	}
+	return noEscort
 }
 
 // nextEscort takes the newest that is left.
@@ -42,7 +59,7 @@ func (l *Loader) nextEscort(p *partReader) error {
 	records, err := l.source.readEscort(&e)
 	for i := 0; i < len(records) && err == nil; i++ {
 		ch := change{kind: itemAdded, time: e.Time + 1, item: itemOf(records[i])} // after an era that began at that time
-		ch.item.place, ch.item.escorted = e.place, true
+		ch.item.place, ch.item.escort = e.place, l.useOf(p.route, &e)
 		err = l.takeChange(p, &ch)
 	}
 	return err
@@ -66,14 +83,42 @@ func (s *source) readEscort(e *placedEscort) (_ []barrier.Carried, err error) {
 	return e.records()
 }
 
-// isNewest is given each record that has passed its proof, and so has its final name.
-func (o *owner) isNewest(it *item) bool {
-	name := it.record.Name
-	if o.escorted[name] {
+// proveEscorted is prove for an owner who may have escorts, and also reports false for a record that a newer one has replaced.
+func (o *owner) proveEscorted(it *item, written memory.Time, pauses []pause, deadlines *span, tally *wire.Tally) bool {
+	record, counted := &it.record, wire.Tally{}
+	var name memory.Name
+	if it.escort != noEscort {
+		name, deadlines.from = o.finalName(*record, written), o.after(written-1)
+	}
+	alive := o.prove(record, written, pauses, deadlines, &counted)
+	if end, replaced := o.replacedUntil[record.Name]; alive && replaced {
+		if alive, counted.Restored = end > o.chapters[len(o.chapters)-1].ended, 0; alive {
+			deadlines.own, counted.Restored = deadlines.own.orSooner(ending{end, record.UpdatedAt}), 1
+			deadlines.give(record)
+		}
+	}
+	switch {
+	case it.escort == bindingEscort && alive:
+		put(&o.replacedUntil, name, record.ExpiresAt)
+	case it.escort != noEscort:
+		put(&o.replacedUntil, name, 0)
+	}
+	if it.escort == bindingEscort {
 		return false
 	}
-	if it.escorted {
-		put(&o.escorted, name.Clone(), true)
+	tally.Add(counted)
+	return alive
+}
+
+// finalName is the one that prove gives a record, if that lives so long.
+func (h *history) finalName(record barrier.Carried, written memory.Time) memory.Name {
+	last := &h.chapters[len(h.chapters)-1]
+	reached := stage(h.chapters[h.chapterOf(&Note{Time: written})].Renames)
+	for ; reached < stage(last.Renames); reached++ {
+		last.advance(&record, reached)
 	}
-	return true
+	if reached%2 == 1 {
+		turn(&record, last.mappings[reached/2], rekey.Old)
+	}
+	return record.Clone()
 }

@@ -28,7 +28,7 @@ type item struct {
 	sealed   []byte
 	givenBy  int
 
-	escorted bool // its record has come with an erase; that is not stored
+	escort escortUse // if its record has come with an erase; that is not stored
 }
 
 type itemKind uint8

@@ -214,7 +214,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 	if err := l.source.gather(p.index.After, &p.notes); err != nil {
 		return err
 	}
-	p.rewind.escorts = slices.DeleteFunc(p.notes.escorts, func(e placedEscort) bool { return !l.wantsEscort(p.route, &e) })
+	p.rewind.escorts = slices.DeleteFunc(p.notes.escorts, func(e placedEscort) bool { return l.useOf(p.route, &e) == noEscort })
 	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
 	for _, note := range append(withFirstEra(p.part, p.index.Rules, p.notes.general), last) {
 		if note.Era != nil {
@@ -330,14 +330,7 @@ func (l *Loader) admit(o *owner, it *item, written memory.Time, tally *wire.Tall
 		return false
 	}
 	thread, deadlines := record.ExpiresWith, o.spanOf(record)
-	if it.escorted {
-		deadlines.from = o.after(written - 1)
-	}
-	if !o.prove(record, written, pauses, &deadlines, tally) {
-		return false
-	}
-	if !o.isNewest(it) {
-		tally.Restored--
+	if !o.proveEscorted(it, written, pauses, &deadlines, tally) {
 		return false
 	}
 	if thread != nil && !l.Version5 {

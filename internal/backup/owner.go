@@ -26,17 +26,17 @@ type owner struct {
 	allWords lostWords
 
 	// From its changes.
-	escorted   map[memory.Name]bool
-	later      hindsight
-	laterWords map[memory.Hash]erase.Words // their evidence for the scopes of allWords
-	revision   uint64                      // the last
-	tally      wire.Tally                  // of the records that they have added
+	replacedUntil map[memory.Name]memory.Time // by its escorts: no older record of the name lives longer
+	later         hindsight
+	laterWords    map[memory.Hash]erase.Words // their evidence for the scopes of allWords
+	revision      uint64                      // the last
+	tally         wire.Tally                  // of the records that they have added
 }
 
 // weight is about the memory that it takes apart from its notes, in units of 100 bytes.
 func (o *owner) weight() int {
 	const bare = 8
-	return bare + len(o.chapters) + len(o.escorted) + len(o.later.fates) + len(o.later.lifetimes) + len(o.later.imported)
+	return bare + len(o.chapters) + len(o.replacedUntil) + len(o.later.fates) + len(o.later.lifetimes) + len(o.later.imported)
 }
 
 func (o *owner) hasWriteOf(note Note) bool { return note.Time <= o.reached && note.standsInForAWrite() }

@@ -104,6 +104,15 @@ def test_a_restore_keeps_a_batch_that_moves_a_memory_whole(tmp_path: Path) -> No
     promise({"old", "new"} & set(restored(target).keys("ana")), "the memory is there under neither name")
 
 
+def test_a_restore_without_increments_keeps_a_moved_memory(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.put("ana", "old")
+    c.cli("backup", target, "--no-increments")
+    c.batch("ana", [{"put": record("new")}, {"erase": {"scope": "key", **name("old")}}])
+    lose(c)
+    promise(list(restored(target).keys("ana")) == ["new"], "the memory is not there under just its new name")
+
+
 def test_a_restore_until_a_time_in_a_restored_clusters_first_backup_drops_no_write(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.cli("backup", target)

@@ -9,7 +9,7 @@ var escortBugs = []bug{
 	{
 		name: "restore-takes-no-escort", promise: check.Saved,
 		mistake: "A restore takes an erase without the records that went with it.",
-		edits:   []edit{{"backup/escort_load.go", `if !l.plan.Escorts || `, `if true || `}},
+		edits:   []edit{{"backup/escort_load.go", `takes, binds := l.plan.Escorts, false`, `takes, binds := false, false`}},
 		sign:    sign{"a restore lost the first half of a move", "with only its escorts loses"},
 	},
 	{
@@ -27,7 +27,7 @@ var escortBugs = []bug{
 	{
 		name: "escort-replaces-nothing", promise: check.Linearizable,
 		mistake: "A restore has a record that went with an erase beside the older one of its name.",
-		edits:   []edit{{"backup/escort_load.go", `if o.escorted[name] {`, `if false {`}},
+		edits:   []edit{{"backup/escort_load.go", `alive && replaced {`, `alive && replaced && false {`}},
 		test:    test{"node", withoutIncrements},
 	},
 	{
@@ -53,6 +53,18 @@ var escortBugs = []bug{
 		mistake: "A restore takes records that a repair has lost, and for which no evidence speaks.",
 		edits:   []edit{{"backup/escort.go", `return f.Range.Contains(place) && `, `return false && `}},
 		test:    test{"node", "TestARestoreTakesNoEscortThatARepairHasLost"},
+	},
+	{
+		name: "second-restore-forgets-the-escorts", promise: check.Gone,
+		mistake: "A restore without escorts brings back the older form of a record that an earlier restore took with them, and that has ended there.",
+		edits:   []edit{{"backup/escort_load.go", `binds || took`, `false`}},
+		test:    test{"store/shard", "TestASecondRestoreGoesByTheEscortsOfTheFirst"},
+	},
+	{
+		name: "restore-takes-escorts-that-an-earlier-one-left", promise: check.Gone,
+		mistake: "A restore takes records that the restored cluster never had, and for which its evidence cannot speak.",
+		edits:   []edit{{"backup/escort_load.go", `takes && (took || `, `takes && (true || `}},
+		test:    test{"store/shard", "TestNoRestoreTakesEscortsThatAnEarlierOneHasLeft"},
 	},
 	{
 		name: "repair-enters-no-erase", promise: check.Saved,
