@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -101,6 +102,10 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	if err != nil {
 		return nil, err
 	}
+	namesFirstOwner := func(line Line) bool {
+		return line.Origin.Trail.Pedigree != nil && line.Origin.Trail.Pedigree.FirstOwner
+	}
+	takesFirstOwners := slices.ContainsFunc(lines, namesFirstOwner) && c.NeedStoreFloor(ctx, memory.FirstOwners) == nil
 	ops := make([]wire.Op, len(lines))
 	for i, line := range lines {
 		its, err := line.fill(&ops[i])
@@ -114,6 +119,9 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: len(places),
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 			MayRevive: line.MayRevive,
+		}
+		if !takesFirstOwners {
+			ops[i].Line.Trail = line.Origin.Trail.WithoutFirstOwner()
 		}
 	}
 	if len(lines) > 0 && lines[0].After != "" {

@@ -61,6 +61,10 @@ func (r *Request) After() (id memory.Hash) {
 	return id
 }
 
+func (r *Request) namesFirstOwners() bool {
+	return r.has(func(op *Op) bool { return op.Line != nil && op.Line.Pedigree != nil && op.Line.Pedigree.FirstOwner })
+}
+
 func (r *Request) mayRevive() bool {
 	for i := range r.Ops {
 		if line := r.Ops[i].Line; line != nil && line.MayRevive {
@@ -72,10 +76,10 @@ func (r *Request) mayRevive() bool {
 
 func (l *Line) isMended() bool { return l.Pedigree != nil || len(l.FormerOwners) > 0 || l.IsNotice() }
 
-// WithoutFile returns a copy that lacks it.
+// WithoutFile returns a copy that lacks it, and all else that a first attempt at a lower store floor had to leave out.
 func (l *Line) WithoutFile() *Line {
 	bare := new(*l)
-	bare.File = memory.Hash{}
+	bare.File, bare.Trail = memory.Hash{}, l.WithoutFirstOwner()
 	return bare
 }
 

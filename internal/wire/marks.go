@@ -20,7 +20,7 @@ type Mark struct {
 	LostSource bool `json:"lost_source,omitzero"`
 }
 
-// SparesOthers reports whether the first-named lines of other Owners pass it, though it names no source.
+// SparesOthers reports whether other Owners' lines with their first names pass it, though it names no source.
 func (m Mark) SparesOthers() bool {
 	return m.Owners != Owners{} && m.Cluster == memory.AnyCluster && !m.LostSource
 }

@@ -114,6 +114,9 @@ func (r *Request) Needs() memory.Version {
 	if r.Past != (Past{}) {
 		return memory.ClosedNames
 	}
+	if r.namesFirstOwners() {
+		return memory.FirstOwners
+	}
 	if r.NamesModels() {
 		return memory.NamedModels
 	}

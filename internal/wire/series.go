@@ -77,8 +77,13 @@ func (l *Line) LeavesOutClusters() bool {
 
 // IsFirstNamed reports whether the line comes straight from where its content was put, under the names that it had then.
 func (l *Line) IsFirstNamed(derived bool) bool {
+	return l.IsFirstOwned(derived) && !l.Pedigree.Rekeyed
+}
+
+// IsFirstOwned is IsFirstNamed for the name of the owner alone.
+func (l *Line) IsFirstOwned(derived bool) bool {
 	p, path := l.Pedigree, l.Path(derived)
-	return p != nil && !p.Rekeyed && p.Ancestors == memory.Hash{} && len(l.FormerOwners) == 0 && len(path) == 1 && path[0] != memory.AnyCluster
+	return p != nil && (!p.Rekeyed || p.FirstOwner) && p.Ancestors == memory.Hash{} && len(l.FormerOwners) == 0 && len(path) == 1 && path[0] != memory.AnyCluster
 }
 
 // PutBetween bounds the time at which the line's content was put. Only a pedigree tells a put from a touch.

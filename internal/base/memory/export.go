@@ -41,6 +41,15 @@ type Trail struct {
 	Layout Hash `json:"layout,omitzero"`
 }
 
+// WithoutFirstOwner returns a copy that a cluster below store floor 8 can take.
+func (t Trail) WithoutFirstOwner() Trail {
+	if t.Pedigree != nil && t.Pedigree.FirstOwner {
+		t.Pedigree = new(*t.Pedigree)
+		t.Pedigree.FirstOwner = false
+	}
+	return t
+}
+
 // A Pedigree says which put made a record's content. Touches, renewals, re-keys and
 // imports keep it. The zero Pedigree is that of content whose put is not known.
 type Pedigree struct {
@@ -52,6 +61,8 @@ type Pedigree struct {
 	// Rekeyed says that a re-key has given the content the name that it is exported under. From
 	// store version 5 on it is also set if one has touched its owner or its ancestors.
 	Rekeyed bool `json:"rekeyed,omitzero"`
+	// FirstOwner, beside Rekeyed, says that none has touched its owner. It needs store floor 8.
+	FirstOwner bool `json:"first_owner,omitzero"`
 	// Imported marks a row that a line has written, from store version 5 on. No line has it.
 	Imported bool `json:"-"`
 	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. Only store version 4 sets it.
@@ -63,7 +74,7 @@ func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
 	summed := p.Ancestors != Hash{}
-	if codec.Bools(c, &copied, &summed, &p.Rekeyed, &p.Imported); copied {
+	if codec.Bools(c, &copied, &summed, &p.Rekeyed, &p.Imported, &p.FirstOwner); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
 	}

@@ -178,6 +178,9 @@ const (
 
 	// ClosedNames keeps a name closed when a re-key gives it to another owner.
 	ClosedNames = SteadyVersion
+
+	// FirstOwners has a re-keyed line say that its owner was never renamed, so that it passes more of other tenants' marks.
+	FirstOwners = SteadyVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

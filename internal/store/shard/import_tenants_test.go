@@ -48,6 +48,34 @@ func TestAConfinedKeysMarksCountForItsOwnOwners(t *testing.T) {
 	expect("globex:", "saved")
 }
 
+func TestARekeyOfRowsBetweenTwoTenantsImportsRefusesOnlyTheFirsts(t *testing.T) {
+	for floor, want := range map[memory.Version]string{memory.FirstOwners - 1: "conflict", memory.FirstOwners: "saved"} {
+		from, to := newSite(t, 1, floor), newSite(t, 2, newest)
+		expect := func(prefix, owner, want string) {
+			t.Helper()
+			from.owner = owner
+			line := from.file()[0]
+			pass(time.Second, from, to)
+			if got := to.offerByKey(prefix, owner, line); got != want {
+				t.Errorf("from floor %d, the line of %s got %s, want %s", floor, owner, got, want)
+			}
+		}
+		for _, owner := range []string{"acme:ana", "acme:cy", "globex:bo"} {
+			from.ok(owner, put("a/1", "1", forever))
+		}
+		for _, owner := range []string{"acme:ana", "acme:cy"} {
+			expect("acme:", owner, "saved")
+			to.ok(owner, eraseNamespace("a"))
+		}
+		from.rekey("a", "b", nil)
+		expect("acme:", "acme:ana", "conflict")
+		expect("", "acme:cy", "conflict")
+		from.renameOwner("initech:cy")
+		expect("initech:", "initech:cy", "conflict")
+		expect("globex:", "globex:bo", want)
+	}
+}
+
 func TestAFloodOfOneTenantsMarksWidensNoOthers(t *testing.T) {
 	acme := wire.OwnersLike(hasher, "acme:ana", 5)
 	others := wire.Marks{

@@ -11,7 +11,7 @@ import pytest
 
 from harness import DAY, ENV, SOON, Cluster, outlast, record, restored, until
 from mocks import Relay, spawn_ahead
-from verdict import open_bug, promise
+from verdict import promise
 
 TRIP = ["chats", "trip"]
 LONG = [f"{n:05}" for n in range(3000)]  # several pages of an export
@@ -263,7 +263,6 @@ def test_an_owner_whom_the_source_gives_to_another_tenant_stays_erased(version: 
     assert "conflict" in second.stdout + second.stderr
 
 
-@open_bug
 def test_one_tenants_import_refuses_none_of_anothers_rekeyed_lines() -> None:
     acmes, globexes, c = Cluster(version=2), Cluster(), Cluster()
     acmes.put("acme:ana", "note")
@@ -276,6 +275,16 @@ def test_one_tenants_import_refuses_none_of_anothers_rekeyed_lines() -> None:
     second = c.try_cli("import", "-", stdin=globexes.cli("export"))
     promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
     assert c.get("globex:bo", "archive/1")
+
+
+def test_a_cluster_at_floor_7_takes_a_rekeyed_line_of_floor_8() -> None:
+    source, c = Cluster(), Cluster(version=7)
+    source.put("bo", "notes/1")
+    source.rekey({"namespace": ["notes"]}, {"namespace": ["archive"]})
+    c.upgrade()
+    assert "first_owner" in (file := source.cli("export"))
+    assert c.load(file)
+    assert c.get("bo", "archive/1")
 
 
 def after_version_5() -> Cluster:

@@ -4,6 +4,12 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var steadyEntryBugs = []bug{
 	{
+		name: "renamed-owner-passes-for-the-first", promise: check.Gone,
+		mistake: "An erased memory comes back once its source has given its owner to another tenant.",
+		edits:   []edit{{"store/shard/imports/trail.go", ` && !x.isRenamed(h.name.Owner)`, ``}},
+		test:    test{"store/shard", "TestARekeyOfRowsBetweenTwoTenantsImportsRefusesOnlyTheFirsts"},
+	},
+	{
 		name: "inquiry-overlooks-a-closed-name", promise: check.Gone,
 		mistake: "A re-key of owners opens the closed names that it gives away.",
 		edits:   []edit{{"session/inquiry.go", `q.past.Closed || facts.Has(wire.LeftClosed)`, `q.past.Closed && facts.Has(wire.LeftClosed)`}},

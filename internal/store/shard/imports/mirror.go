@@ -49,9 +49,9 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	if derived && (im.mayHaveExported(c) || line.LeavesOutClusters()) {
 		return errMadeOfOurs
 	}
-	series, firstNamed := line.Series(), line.IsFirstNamed(derived)
+	series, firstNamed, firstOwned := line.Series(), line.IsFirstNamed(derived), line.IsFirstOwned(derived)
 	for _, mark := range im.marks {
-		namesAgree := mark.Series == series && series != memory.Hash{} || firstNamed && (mark.FirstNamed || im.isAnothers(mark))
+		namesAgree := mark.Series == series && series != memory.Hash{} || firstNamed && mark.FirstNamed || firstOwned && im.isAnothers(mark)
 		if !namesAgree && born <= mark.Until && line.MayHaveBeenIn(mark.Cluster, c.names[0], derived) {
 			return errOtherSeries(mark)
 		}
@@ -59,13 +59,13 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	return nil
 }
 
-// isAnothers reports whether a mark is another tenant's, and never had a source. Only a first-named
-// line may pass it, since any other's owner may have been renamed out of that tenant.
+// isAnothers reports whether a mark is another tenant's, and is first-named or never had a source. Only a line with its
+// owner's first name may pass it, since any other's owner may have been renamed out of that tenant.
 func (im *Import) isAnothers(mark wire.Mark) bool {
 	reaches := func(owner string) bool {
 		return wire.OwnersLike(im.rules.Hasher, owner, mark.Owners.Bytes) == mark.Owners
 	}
-	return mark.SparesOthers() &&
+	return (mark.SparesOthers() || mark.FirstNamed && mark.Owners != wire.Owners{}) &&
 		!reaches(im.req.Owner) && !slices.ContainsFunc(im.names().OtherNames(im.req.Owner), reaches)
 }
 

@@ -49,6 +49,7 @@ func (x *Export) TrailOf(live barrier.Live, name memory.Name, ancestors []memory
 	}
 	if trail.Layout = x.layoutOf(h); p.WrittenAt != 0 {
 		trail.Pedigree = &memory.Pedigree{WrittenAt: p.WrittenAt, Been: append([]memory.Hash{x.here}, p.Been...), Rekeyed: x.isRekeyed(h)}
+		trail.Pedigree.FirstOwner = trail.Pedigree.Rekeyed && x.rules.StoreFence() >= memory.FirstOwners && !x.isRenamed(h.name.Owner)
 	}
 	return trail
 }
@@ -71,9 +72,11 @@ func (x *Export) layoutOf(h *shown) memory.Hash {
 
 // isRekeyed reports whether a re-key has touched a record's owner, its name or its ancestors.
 func (x *Export) isRekeyed(h *shown) bool {
-	return len(x.names().OtherNames(h.name.Owner)) > 0 || x.names().Origin(h.name) != h.name.Source() ||
+	return x.isRenamed(h.name.Owner) || x.names().Origin(h.name) != h.name.Source() ||
 		!slices.Equal(h.Lineage().Ancestors, h.ancestors)
 }
+
+func (x *Export) isRenamed(owner string) bool { return len(x.names().OtherNames(owner)) > 0 }
 
 // hasBeenHere reports whether a line's owner may have had records from this cluster,
 // which the line may be a copy of, or be made from.
