@@ -112,6 +112,10 @@ func (c *controlGroup) TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved) 
 	c.node.send(leader, wire.KeysSavedTopic, wire.ControlGroup, saved)
 }
 
+func (c *controlGroup) TellTrial(voter wire.NodeID, topic wire.Topic, trial *wire.Trial) {
+	c.node.send(voter, topic, wire.ControlGroup, trial)
+}
+
 func (c *controlGroup) AskPeersToProbe() {
 	if view := c.node.view.Load(); view != nil {
 		c.node.tellNeighbours(wire.ProbeAskTopic, &view.Orders.Backup)

@@ -50,7 +50,10 @@ func (p *parcelTarget) count(kind string) (objects int) {
 }
 
 func newClusterWithIncrements(t *testing.T, nodes int) (*cluster, *parcelTarget) {
-	c := newCluster(t, nodes)
+	return withIncrements(newCluster(t, nodes))
+}
+
+func withIncrements(c *cluster) (*cluster, *parcelTarget) {
 	target := &parcelTarget{failingTarget: c.setTarget()}
 	c.bucket = target
 	c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })

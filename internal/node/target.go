@@ -99,6 +99,10 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 		if n.control != nil {
 			decoded(letter, func(said *wire.KeysSaved) { n.control.controller.TakeKeysSaved(from, said) })
 		}
+	case wire.TrialAskTopic, wire.TrialTopic:
+		if n.control != nil {
+			decoded(letter, func(said *wire.Trial) { n.control.controller.TakeTrial(from, letter.Topic, said, now) })
+		}
 	case wire.ShippedTopic:
 		decoded(letter, func(said *wire.Sighting) {
 			if s := (*n.shards.Load())[letter.Group]; s != nil && s.state.Founded() {

@@ -71,6 +71,9 @@ func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 		r.cutOff = !was
 		n.cfg.Logger.Warn("the node cannot use the backup target though a peer can, or that has ended", "cut_off", r.cutOff, "error", r.failure)
 	}
+	if c := n.control; c != nil && c.controller.GivesWay() {
+		c.replica.Health = max(c.replica.Health, replica.Overworked)
+	}
 	if r.cutOff {
 		n.wakeAll()
 		for _, g := range n.groups {

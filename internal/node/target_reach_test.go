@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -57,9 +56,6 @@ func TestNoLeaderGivesWayIfNoNodeCanUseTheTarget(t *testing.T) {
 }
 
 func TestATargetIsSetThoughOneNodeCannotUseIt(t *testing.T) {
-	if openbug.Reproduces(t, "cannot be the backup target") {
-		return
-	}
 	for id := range wire.NodeID(3) {
 		c := newCurrentCluster(t, 3, func(cfg *node.Config) {
 			if cfg.ID == id+1 {
@@ -71,6 +67,16 @@ func TestATargetIsSetThoughOneNodeCannotUseIt(t *testing.T) {
 		if c.wait(time.Minute); len(c.backups()) == 0 {
 			t.Errorf("beside node %d: %s", id+1, c.problem())
 		}
+	}
+}
+
+func TestATargetThatNoNodeCanUseIsRefusedAtOnce(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+		cfg.OpenTarget = func(string) (backup.Bucket, error) { return nil, errReadOnly }
+	})
+	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+	if c.wait(time.Second); !strings.Contains(c.problem(), errReadOnly.Error()) {
+		t.Errorf("the problem is %q", c.problem())
 	}
 }
 

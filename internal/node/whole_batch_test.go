@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -35,7 +37,20 @@ func (f *filmedTarget) Swap(name string, old, data []byte) error {
 
 // newClusterWithOldMemory has one memory at the target, and sends no other for a minute.
 func newClusterWithOldMemory(t *testing.T, nodes int) (*cluster, *parcelTarget) {
-	c, target := newClusterWithIncrements(t, nodes)
+	return withOldMemory(newClusterWithIncrements(t, nodes))
+}
+
+// atEachFloor also runs a test where erases have no escorts, and so send their notes ahead of increments.
+func atEachFloor(t *testing.T, name string, test func(*testing.T, *cluster, *parcelTarget)) {
+	for _, floor := range []memory.Version{memory.EscortedErases - 1, memory.EscortedErases} {
+		t.Run(fmt.Sprint(name, " at floor ", floor), func(t *testing.T) {
+			c, target := withOldMemory(withIncrements(newClusterAt(t, floor, floor, floor)))
+			test(t, c, target)
+		})
+	}
+}
+
+func withOldMemory(c *cluster, target *parcelTarget) (*cluster, *parcelTarget) {
 	c.setLag(60)
 	c.do(put("old", time.Hour))
 	c.wait(3 * time.Second)
@@ -78,8 +93,7 @@ func TestARestoreHasAMovedMemoryWheneverTheClusterIsLost(t *testing.T) {
 		},
 	}
 	for name, move := range moves {
-		t.Run(name, func(t *testing.T) {
-			c, target := newClusterWithOldMemory(t, 3)
+		atEachFloor(t, name, func(t *testing.T, c *cluster, target *parcelTarget) {
 			filmed := &filmedTarget{parcelTarget: target}
 			c.bucket = filmed
 			move(c)
@@ -102,8 +116,7 @@ func TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost(t *testing.T) {
 		"in a move":          func(c *cluster, _ *parcelTarget) { c.doBatch(move...) },
 		"while parcels fail": func(c *cluster, target *parcelTarget) { target.refuses = true; c.doBatch(move...) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			c, target := newClusterWithOldMemory(t, 3)
+		atEachFloor(t, name, func(t *testing.T, c *cluster, target *parcelTarget) {
 			before := maps.Clone(target.Bucket)
 			erase(c, target)
 			isMark := func(name string, _ []byte) bool { return strings.Contains(name, "/end/") }

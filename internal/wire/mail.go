@@ -92,6 +92,8 @@ const (
 	TokenTopic                          // Voucher
 	VerdictAskTopic                     // Voucher
 	VerdictTopic                        // Voucher
+	TrialAskTopic                       // Trial
+	TrialTopic                          // Trial
 )
 
 // A Letter is one message in a Mail.

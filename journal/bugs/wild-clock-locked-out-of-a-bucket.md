@@ -10,7 +10,10 @@ So was a `wait` in the status that went by the words of the shards' reports.
 **Fix.** After a failure at the target, a node writes a probe there each second, and asks its neighbours to do so. If theirs succeed for 3 s and its own do not, it leads nothing.
 Its own failure alone would not do: in an outage of the target, no node would then take over a shard.
 
-**Cost.** While the target fails, each node tries a few more calls a second. Nodes of store version 5 answer no probe. Setting a target, and the check of a restore, still fail if they fall to such a node, and say why.
+**Cost.** While the target fails, each node tries a few more calls a second. Nodes of store version 5 answer no probe.
+
+**Before a target is set,** peers do not know it, so setting it and the check of a restore still failed if they fell to such a node. Now the control group's leader first tries a read and a write there. If that fails too, it asks the other voters to try, and gives way if a quorum can.
+To give way at any failure would have changed the leader for each mistyped path. Nodes of store version 7 do not answer, so beside them the refusal comes as before, 3 s later.
 
 **Tests.** `TestANodeThatAloneCannotUseTheTargetStopsNothing` and `TestNoLeaderGivesWayIfNoNodeCanUseTheTarget`.
-`TestATargetIsSetThoughOneNodeCannotUseIt` is expected to fail: peers learn of a target only once it is set, so none can probe it.
+`TestATargetIsSetThoughOneNodeCannotUseIt`, `TestATargetThatNoNodeCanUseIsRefusedAtOnce` and `test_a_target_is_set_and_restored_though_one_node_cannot_use_it`.

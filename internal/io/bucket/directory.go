@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,6 +77,12 @@ func (d *directory) Swap(name string, old, data []byte) error {
 
 // Check has nothing to ask: the snapshots of a file system cannot be seen from here.
 func (d *directory) Check() error { return nil }
+
+// TryWrite implements backup.Writable.
+func (d *directory) TryWrite() error {
+	name := "probe-" + rand.Text()
+	return d.in(true, func(f files) error { return cmp.Or(f.put(name, nil), f.delete([]string{name})) })
+}
 
 func (d *directory) Get(names ...string) ([][]byte, error) {
 	objects := make([][]byte, len(names))

@@ -43,6 +43,7 @@ type Group interface {
 	// AtTarget runs work off the loop, and then done on it.
 	AtTarget(task *wire.Task, work func(backup.Bucket) error, done func(err error, now time.Duration))
 	TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved)
+	TellTrial(voter wire.NodeID, topic wire.Topic, trial *wire.Trial)
 	// AskPeersToProbe has the neighbours try the backup target, and PeerProbedAt is when one last said that it can use it.
 	AskPeersToProbe()
 	PeerProbedAt() time.Duration
@@ -110,6 +111,9 @@ type Controller struct {
 	keys    map[wire.NodeID]uint64          // the revision that each has
 
 	backupKeys map[wire.NodeID]keyReport
+
+	trial    *trial // or nil
+	givesWay bool   // see trials.go
 }
 
 // New returns a Controller that has yet to Load its state.

@@ -29,8 +29,7 @@ const passingTries = 20
 
 // triesAgain reports whether a failure is kept from the state.
 func (r *runner) triesAgain(task *wire.Task, err error) bool {
-	refuses := task.Kind == wire.ListenTask || task.Kind == wire.PlanTask || task.Kind == wire.OwnTask && task.After == 0
-	if r.unlucky++; refuses && errors.Is(err, backup.ErrPassing) && r.unlucky < passingTries {
+	if r.unlucky++; mayRefuse(task) && errors.Is(err, backup.ErrPassing) && r.unlucky < passingTries {
 		return true
 	}
 	r.unlucky = 0
@@ -98,11 +97,17 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		if result.KeysSaved != 0 && !c.mostHaveSaved(result.KeysSaved) {
 			result.KeysSaved = 0
 		}
-		if !r.triesAgain(task, err) && c.group.Leading() && c.state.TaskNews(&result) {
-			result.Plan = c.state.SealPlan(result.Plan)
-			c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
-			c.submit(now)
+		if !r.triesAgain(task, err) {
+			c.unlessOthersCan(r, task, err, now, func(now time.Duration) { c.logResult(result, now) })
 		}
 		c.retakeIfLapsed(task, err, now)
 	})
+}
+
+func (c *Controller) logResult(result wire.TaskResult, now time.Duration) {
+	if c.group.Leading() && c.state.TaskNews(&result) {
+		result.Plan = c.state.SealPlan(result.Plan)
+		c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
+		c.submit(now)
+	}
 }
