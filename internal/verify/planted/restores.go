@@ -20,7 +20,7 @@ var restoreBugs = []bug{
 		name: "longer-retention-reaches-back", promise: check.Gone,
 		mistake: "The prune goes by the present retention, whichever a backup was taken under.",
 		edits:   []edit{{"control/backups.go", `b.retentionOf(kept.Time)`, `b.Target.Retention()`}},
-		test:    test{"control", "TestEachBackupKeepsTheShortestRetentionSinceItWasTaken"},
+		sign:    sign{"a backup outlasted its retention", "outlasts its retention"},
 	},
 	{
 		name: "longer-schedule-keeps-the-last-backup", promise: check.Gone,

@@ -52,6 +52,7 @@ type keeping struct {
 	shownEpochs  map[keyedWrite]uint64
 	epochs       map[memory.Hash]uint64 // of each owner's last erase that was acknowledged or shown
 
+	retaining     retaining
 	written       []check.Written
 	lagChangedAt  memory.Time
 	floorRaisedAt memory.Time // the store floor

@@ -48,7 +48,7 @@ func (w *world) excuseWrites(from int) {
 
 // changeLag tries once, since below store floor 7 it is refused.
 func (w *world) changeLag() {
-	target := wire.Target{Location: targetLocation, LagSeconds: pick[int64](w.dice, 1, 2, 5, wire.NoIncrements)}
+	target := wire.Target{Location: targetLocation, LagSeconds: pick[int64](w.dice, 1, 2, 5, wire.NoIncrements), RetentionSeconds: w.longerRetention()}
 	w.askBackups(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: target}})
 	w.lagChangedAt = memory.Time(w.time())
 }

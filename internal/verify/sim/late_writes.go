@@ -118,6 +118,7 @@ func (w *world) watchBackups() {
 		if status == nil {
 			continue
 		}
+		w.checkRetentions(status)
 		for _, before := range w.listed {
 			switch i := indexOfBackup(status.Kept, before.Time); {
 			case i < 0:
