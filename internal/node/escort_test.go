@@ -147,7 +147,7 @@ func TestARepairKeepsACompactionOfManyMegabytes(t *testing.T) {
 }
 
 func TestARestoreUntilATimeTakesNoLaterEscort(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	until := c.present()
 	c.wait(time.Second)
 	c.doBatch(put("new", time.Hour), eraseKey("none"))
@@ -157,7 +157,7 @@ func TestARestoreUntilATimeTakesNoLaterEscort(t *testing.T) {
 }
 
 func TestAnEscortIsNoiseWithoutItsBackup(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	target.refuses = true
 	c.doBatch(holding("green tea", put("new", time.Hour)), eraseKey("old"))
 	for name, object := range target.Bucket {

@@ -36,8 +36,8 @@ func (f *filmedTarget) Swap(name string, old, data []byte) error {
 }
 
 // newClusterWithOldMemory has one memory at the target, and sends no other for a minute.
-func newClusterWithOldMemory(t *testing.T, nodes int) (*cluster, *parcelTarget) {
-	return withOldMemory(newClusterWithIncrements(t, nodes))
+func newClusterWithOldMemory(t *testing.T) (*cluster, *parcelTarget) {
+	return withOldMemory(newClusterWithIncrements(t, 1))
 }
 
 // atEachFloor also runs a test where erases have no escorts, and so send their notes ahead of increments.
@@ -134,7 +134,7 @@ func TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost(t *testing.T) {
 }
 
 func TestOnlyAnEraseThatSparesUnsentWritesCostsAParcel(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	writes, owner := target.writes, c.owner
 	c.owner = "another"
 	c.do(put("unsent", time.Hour))
@@ -147,7 +147,7 @@ func TestOnlyAnEraseThatSparesUnsentWritesCostsAParcel(t *testing.T) {
 }
 
 func TestErasesGoOnWhileIncrementsFail(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	target.refuses = true
 	began := c.now
 	for range 3 {
@@ -162,7 +162,7 @@ func TestErasesGoOnWhileIncrementsFail(t *testing.T) {
 }
 
 func TestNoEraseWaitsForParcelsThatAreKnownToBeSlow(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	c.setLag(1)
 	target.beforeGet = func(name string) {
 		if strings.HasSuffix(name, "/deleted") {
@@ -179,7 +179,7 @@ func TestNoEraseWaitsForParcelsThatAreKnownToBeSlow(t *testing.T) {
 }
 
 func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	before := maps.Clone(target.Bucket)
 	c.do(eraseKey("old"))
 	c.wait(5 * time.Second)
@@ -192,7 +192,7 @@ func TestAnEraseWhoseMarkWasLostHoldsOnceAWatermarkHasPassedIt(t *testing.T) {
 }
 
 func TestARestoreHasAMovedMemoryThoughIncrementsFail(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	target.refuses = true
 	c.leader().exchange(c.request(put("new", time.Hour), eraseKey("old"))) // it may pass or be refused
 	if c.tallyOf(target).Restored == 0 {
@@ -228,7 +228,7 @@ func (c *cluster) moveLargeMemoryToFullTarget(target *parcelTarget) {
 }
 
 func TestErasesGoOnThoughTheirEscortsDoNotFit(t *testing.T) {
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	if c.moveLargeMemoryToFullTarget(target); c.tallyOf(target).Erased != 1 {
 		t.Error("a restore lacks the erase")
 	}
@@ -238,7 +238,7 @@ func TestARestoreHasALargeMovedMemoryThoughTheTargetIsFull(t *testing.T) {
 	if openbug.Reproduces(t, "a restore has no memory") {
 		return
 	}
-	c, target := newClusterWithOldMemory(t, 1)
+	c, target := newClusterWithOldMemory(t)
 	if c.moveLargeMemoryToFullTarget(target); c.tallyOf(target).Restored == 0 {
 		t.Error("a restore has no memory")
 	}

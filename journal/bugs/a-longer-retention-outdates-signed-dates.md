@@ -18,4 +18,4 @@ Below that floor the leader refuses a longer retention while there are backups.
 
 **Cost.** Shards know only the last former retention. After two raises, or for an erase in the 2 s before one, a receipt may show a later date than it did. The backups still go by the first.
 
-**Tests.** `TestALongerRetentionProlongsNoEarlierBackup`, `TestEachBackupKeepsTheShortestRetentionSinceItWasTaken`, `TestALongerRetentionWaitsForTheFloorThatKeepsTheFormer` and `test_a_restore_prolongs_no_backup_from_before_a_longer_retention`.
+**Tests.** `TestALongerRetentionProlongsNoEarlierBackup`, `TestEachBackupKeepsTheShortestRetentionSinceItWasTaken`, `TestALongerRetentionWaitsForTheFloorThatKeepsTheFormer` and `test_a_restore_prolongs_no_backup_from_before_a_longer_retention`. The simulator raises retentions, and holds each backup to its shortest.

@@ -8,6 +8,11 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// notesOwnDeadline reports whether a restore must give the record that a write replaces the deadline of the new one.
+func (w *writing) notesOwnDeadline(op *wire.Op, replaced barrier.Live, record *memory.Record) bool {
+	return record.ExpiresWith == nil && !w.prunes(op, replaced)
+}
+
 // prunes reports whether LangGraph's saver puts an emptied record in place of one of a thread. That leaves the thread,
 // but its deadline says nothing of the former content, which a restore that lacks the prune needs for as long as the thread lives.
 func (w *writing) prunes(op *wire.Op, replaced barrier.Live) bool {

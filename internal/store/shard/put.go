@@ -69,7 +69,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			w.giveWord(op, &record) // while the lifetime has this row
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
-			if former = live; record.ExpiresWith == nil && !w.prunes(op, live) {
+			if former = live; w.notesOwnDeadline(op, live, &record) {
 				w.notes.Deadline(live, record.ExpiresAt)
 				w.notes.Outcome(live, nil, record.ExpiresAt)
 			}

@@ -1,6 +1,7 @@
 from pathlib import Path
 
 import pytest
+
 from harness import Cluster, lost_at
 from verdict import promise
 
