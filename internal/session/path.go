@@ -16,6 +16,7 @@ type path struct {
 	narrow   atomic.Bool // so the window caps the lane
 	mu       sync.Mutex
 	window   float64
+	taken    bool // from the lane to a former leader
 	crowded  lately
 	leniency leniency
 }
@@ -52,7 +53,7 @@ func (l *lane) followPath(onItsWay, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.narrow.Load() {
-		p.window = float64(l.Held())
+		p.window, p.taken = float64(l.Held()), false
 	}
 	quickest := time.Duration(p.quickest.Load())
 	if late { // in a lasting queue, even the quickest has waited
@@ -67,6 +68,10 @@ func (l *lane) followPath(onItsWay, now time.Duration) {
 	switch {
 	case late || l.Crowded():
 		l.narrowTo(p.window+step, now)
+		// After a stall, the limit must keep up with the window. At a new leader a whole crowd would do so at once.
+		if step > 0.5 && !p.taken {
+			l.SetLimit(min(l.Limit()+1, int64(p.window)))
+		}
 	case p.crowded.ago(now) > slowSpell:
 		p.narrow.Store(false)
 		l.SetCeiling(laneLimit)
@@ -83,6 +88,7 @@ func (l *lane) takeWindowOf(former *lane, now time.Duration) {
 	if !l.path.narrow.Load() || l.path.crowded.ago(now) > slowSpell {
 		l.narrowTo(float64(former.Limit()), now)
 		l.path.leniency.revoke(now)
+		l.path.taken = true
 	}
 }
 

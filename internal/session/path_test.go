@@ -119,11 +119,8 @@ func TestARouteThatGrowsLongerFailsNoCall(t *testing.T) {
 	}
 }
 
-// A stall's replies are all late, as a full link's are. The lane has not regrown by the next one, so its backlog adds up.
+// A stall's replies are all late, as a full link's are. Unless the lane has regrown by the next one, its backlog adds up.
 func TestALongRouteThatKeepsStallingFailsNoCall(t *testing.T) {
-	if openbug.Reproduces(t, "calls have failed") {
-		return
-	}
 	const load = 0.35
 	c := newCrowdOf(t, 1)
 	c.detour = longWay{least: 200 * ms}
