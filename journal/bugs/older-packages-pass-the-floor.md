@@ -13,12 +13,13 @@ Such an erase without `close` counts as version 6 too. That binary's other tools
 
 **Not chosen.** To close only on `"close": true` would have stopped the released packages from closing, in silence.
 
-**What floor 7 could not do.** Behind such a proxy, an old package with a `process` name sends only what the manual of `8f6e57b7` tells any program to send.
-Likewise, a recording server got the same bytes from the `lethe mcp` of versions 6 and 7 for a get, a list and a search, apart from the timeout. Version 7's must be served at floor 7.
+**Cost.** A program of its own that sends `Lethe-Process` needs a user agent of its own, and a name of another form.
 
-**Fix in version 8.** Any caller of `/v1/` with `Lethe-Process`, a bare content type and no store version counts as version 7. So it holds up the raise to 8 under its name, and is refused after it. Until that raise both are still served.
+**Fix in version 8.** A recording server got the same bytes from the `lethe mcp` of versions 6 and 7 for a get, a list and a search, apart from the timeout, so floor 7 must serve both.
+Every binary has named its process `lethe-cli@host`. Without a store version that counts as version 7, so floor 8 refuses its reads and writes.
 
-**Cost.** A program of its own that sends `Lethe-Process` must add `; charset=utf-8` to its content type, which every gateway has taken. To demand a store version of it would have fenced it again at each raise.
+**Left open.** Behind such a proxy, an old package with a `process` name sends only what the manual tells any program to send. To refuse the one is to refuse the other.
+That was tried: `d89eedfe` has floor 8 refuse every such caller, unless its content type has a charset. It closed the bug, but broke programs that follow the manual, and was taken back.
 
 **Tests.** `test_the_store_floor_fences_just_the_older_packages`, `test_the_store_floor_fences_every_older_binary` and `test_no_released_mcp_closes_its_owner` run each release from the history. The asynchronous clients of versions 1 to 4 need aiohttp, and were run once by hand. `TestAnOldPackageIsKnownByItsHeaders` has their user agent.
-`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` and `test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name` have the proxy.
+`test_a_proxy_that_sets_the_user_agent_hides_no_old_package` has the proxy. `test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name` shows what is left, and is expected to fail.

@@ -21,36 +21,34 @@ const (
 )
 
 // undeclaredStoreVersion knows those by their headers. Any other caller is never fenced.
-//
-// A program of its own may send just what they do, and floor 7 has promised to serve it. So what is only likely to be
-// one of them counts as version 7. It holds up the raise to 8 under its name, and a charset in its content type frees it.
 func undeclaredStoreVersion(r *http.Request) memory.Version {
 	switch {
 	case isUndeclaredPackage(r):
 		return lastUndeclared
-	case mayBeOurs(r) && strings.HasPrefix(r.URL.Path, "/v1/"):
+	case isFromBinary(r):
 		return lastUndeclaredBinary
 	}
 	return memory.StoreVersion
 }
 
-// mayBeOurs goes by what a proxy passes on as it is. Every release has named its process, and sent a bare content type.
-func mayBeOurs(r *http.Request) bool {
-	return r.Header[api.HeaderProcess] != nil && r.Header.Get("Content-Type") == "application/json"
+// isFromBinary goes by the name that the command line and `lethe mcp` have always given their process.
+func isFromBinary(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get(api.HeaderProcess), "lethe-cli@")
 }
 
 func isFromPackage(r *http.Request) bool {
 	return r.Header[api.HeaderStoreVersion] != nil || isUndeclaredPackage(r)
 }
 
-// isUndeclaredPackage is sure of one. TypeScript's had no user agent, and before store version 5 Python's had that of
-// urllib3 or aiohttp. Behind a proxy that sets the user agent, only the name that they give a process by default is left.
+// isUndeclaredPackage goes only by what a proxy passes on as it is. Every package has named its process, and sent a bare
+// content type. TypeScript's had no user agent, and before store version 5 Python's had that of urllib3 or aiohttp.
+// Behind a proxy that sets the user agent, only the name that they give a process by default is left.
 func isUndeclaredPackage(r *http.Request) bool {
 	agent := r.UserAgent()
 	if agent == "lethe-python" {
 		return true
 	}
-	if !mayBeOurs(r) {
+	if r.Header[api.HeaderProcess] == nil || r.Header.Get("Content-Type") != "application/json" {
 		return false
 	}
 	hasTheirAgent := agent == "" || strings.HasPrefix(agent, "python-urllib3/") || strings.Contains(agent, " aiohttp/")
@@ -69,7 +67,7 @@ func isOldForgetAll(r *http.Request, body any) bool {
 		return false
 	}
 	mayBeMCP := r.Header[api.HeaderNotAfter] != nil || r.Header[api.HeaderTimeout] == nil
-	return mayBeMCP && strings.HasPrefix(r.Header.Get(api.HeaderProcess), "lethe-cli@")
+	return mayBeMCP && isFromBinary(r)
 }
 
 // explainOldPackage returns nil unless the store floor has refused the caller's package.
@@ -82,7 +80,7 @@ func (c *call) explainOldPackage(err error) error {
 		return nil
 	}
 	return memory.Errorf(memory.BelowFloor, "%s. That is the version of its Python or TypeScript package, or of its lethe binary: install version 0.%d. "+
-		"Any other caller that sends Lethe-Process must send `Content-Type: application/json; charset=utf-8`", message, memory.StoreVersion)
+		"Any other caller must send a User-Agent of its own, and not that of urllib3 or aiohttp, and no Lethe-Process like program@host:pid", message, memory.StoreVersion)
 }
 
 // saysPart reports whether each erase of a part of a conversation in a request's body says so.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -23,14 +22,14 @@ func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
 		ours + "|User-Agent: Python/3.11 aiohttp/3.12.15":                 6,
 		"User-Agent: python-urllib3/2.5.0|Content-Type: application/json": memory.StoreVersion,
 		ours + "; charset=utf-8":                                          memory.StoreVersion, // a library that adds no header of its own
-		ours + "|User-Agent: curl/8.5.0":                                  7,
+		ours + "|User-Agent: curl/8.5.0":                                  memory.StoreVersion,
 		"Lethe-Process: web-1":                                            memory.StoreVersion,
 
 		"Lethe-Process: app.py@web-1:4711|Content-Type: application/json|User-Agent: edge-proxy": 6,
 		"Lethe-Process: lethe-cli@web-1|Content-Type: application/json|User-Agent: edge-proxy":   7,
-		"Lethe-Process: 10.0.0.1:8080|Content-Type: application/json|User-Agent: curl/8.5.0":     7,
+		"Lethe-Process: 10.0.0.1:8080|Content-Type: application/json|User-Agent: curl/8.5.0":     memory.StoreVersion,
 	} {
-		r := &http.Request{Header: http.Header{}, URL: &url.URL{Path: api.PathList}}
+		r := &http.Request{Header: http.Header{}}
 		for header := range strings.SplitSeq(headers, "|") {
 			name, value, _ := strings.Cut(header, ": ")
 			r.Header.Set(name, value)
@@ -38,13 +37,6 @@ func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
 		if got := undeclaredStoreVersion(r); got != want {
 			t.Errorf("%s counts as store version %d, want %d", headers, got, want)
 		}
-	}
-}
-
-func TestAStockClientOfLangGraphMayNameItsProcess(t *testing.T) {
-	header := http.Header{api.HeaderProcess: {"web-1"}, "Content-Type": {"application/json"}, "User-Agent": {"langgraph-sdk-py/0.4"}}
-	if got := undeclaredStoreVersion(&http.Request{Header: header, URL: &url.URL{Path: "/store/items"}}); got != memory.StoreVersion {
-		t.Errorf("it counts as store version %d", got)
 	}
 }
 
@@ -59,9 +51,9 @@ func TestTheStoreFloorFencesPackages(t *testing.T) {
 	status := api.HTTPStatus(memory.BelowFloor)
 	c.refused(status, memory.BelowFloor, api.PathList, list, python)
 	c.refused(status, memory.BelowFloor, api.PathList, list, at(memory.StoreVersion-1))
-	const named, agent = api.HeaderProcess + ": web-1", "User-Agent: curl/8.5.0"
-	c.refused(status, memory.BelowFloor, api.PathList, list, named, agent, "Content-Type: application/json")
-	c.ok(api.PathList, list, named, agent, "Content-Type: application/json; charset=utf-8")
+	const agent, bare = "User-Agent: Go-http-client/1.1", "Content-Type: application/json"
+	c.refused(status, memory.BelowFloor, api.PathList, list, agent, bare, api.HeaderProcess+": lethe-cli@web-1")
+	c.ok(api.PathList, list, agent, bare, api.HeaderProcess+": web-1")
 	const part = `{"owner": "ana", "scope": "namespace", "namespace": ["checkpoints", "trip", "heads"]}`
 	c.refused(status, memory.BelowFloor, api.PathErase, part, python) // and is not told to say what it cannot
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import ENV, FIRST_OF_7, ROOT, Cluster, Release, binary, end, record, until, within
-from verdict import promise
+from verdict import open_bug, promise
 
 BEFORE_7: list[Release] = [1, 2, 3, 4, 5, 6]
 RELEASES = [*BEFORE_7, FIRST_OF_7, 7]
@@ -109,6 +109,7 @@ def test_a_proxy_that_sets_the_user_agent_hides_no_old_package(version: Release)
     promise(got == ["BelowFloorError"] * 2, f"the packages of version {version} got {got}")
 
 
+@open_bug
 def test_such_a_proxy_hides_no_old_package_that_was_given_a_process_name() -> None:
     c = Cluster()
     c.put("ana", "note", "private")

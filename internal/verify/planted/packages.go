@@ -11,7 +11,7 @@ var packageBugs = []bug{
 	},
 	{
 		name: "old-binary-passes-floor-8", promise: check.Fenced,
-		mistake: "A lethe binary or a package that declares no store version passes for a program of its own.",
+		mistake: "A lethe binary that declares no store version passes for a program of its own.",
 		edits:   []edit{{"edge/gateway/packages.go", `return lastUndeclaredBinary`, `return memory.StoreVersion`}},
 		test:    test{"edge/gateway", "TestTheStoreFloorFencesPackages"},
 	},
