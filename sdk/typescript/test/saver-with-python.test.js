@@ -355,10 +355,13 @@ test("a snapshot of a DeltaChannel leaves Python's messages as they are", async 
 });
 
 const blocks = () => [{ type: "text", text: "Booked" }];
+const CUSTOM_CALL = { id: "1", name: "book", args: {}, isCustomTool: true };
 const MADE_OTHERWISE = {
   "of blocks": () => new AIMessage({ contentBlocks: blocks() }),
   "a tool's, of blocks": () => new ToolMessage({ contentBlocks: blocks(), tool_call_id: "1" }),
   "without content": () => new AIMessage({ tool_calls: [{ id: "1", name: "book", args: {} }] }),
+  "with more in a call": () => new AIMessage({ contentBlocks: blocks(), tool_calls: [CUSTOM_CALL] }),
+  "with half a token": () => new AIMessage({ content: "Booked", usage_metadata: { input_tokens: 1.5 } }),
   "cut within an emoji": () => new AIMessage("Booked 😀".slice(0, -1)),
 };
 
@@ -374,6 +377,14 @@ for (const [kind, state] of Object.entries(STATES)) {
     });
   }
 }
+
+test("Python's snapshot keeps the fields of a call that only JavaScript knows", async () => {
+  const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
+  await graph.invoke({ messages: [new AIMessage({ content: "", tool_calls: [CUSTOM_CALL] })] }, on(id));
+  for (let turn = 0; turn < 6; turn++) await python(`texts(graphs["delta"].invoke(say("thanks"), on("${id}")))`);
+  const { messages } = (await graph.getState(on(id))).values;
+  assert.deepEqual([messages.length, messages[0].tool_calls], [14, [CUSTOM_CALL]]);
+});
 
 openBug("a snapshot leaves Python's messages as they are, beside any of JavaScript's", /has changed them/, async () => {
   const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];

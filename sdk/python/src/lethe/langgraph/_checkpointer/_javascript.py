@@ -4,9 +4,10 @@ Python's serializer knows its JSON and its messages, but not how it marks what J
 """
 
 import json
+from collections.abc import Callable
 from typing import Any
 
-from langchain_core.messages import BaseMessage
+from langchain_core.messages import AIMessage, AIMessageChunk, BaseMessage, ToolMessage, ToolMessageChunk
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, TASKS, _DeltaSnapshot
 
@@ -17,6 +18,10 @@ TYPE = "json"  # which Python's serializer no longer writes
 _UNDEFINED = {"lc": 2, "type": "undefined"}
 _ESCAPED = "__lc_escaped__"
 _PACKED_INTEGERS = range(-(2**63), 2**64)
+_SET_ASIDE = "lethe:message"
+_MESSAGES: dict[str, type[BaseMessage]] = {
+    kind.__name__: kind for kind in (AIMessage, AIMessageChunk, ToolMessage, ToolMessageChunk)
+}
 _JOIN = "join:"  # begins the name of a channel that waits for several nodes
 
 NO_VALUES = [(TYPE, b'{"lc":2,"type":"undefined"}')], [(TYPE, b"")]
@@ -25,8 +30,15 @@ NO_VALUES = [(TYPE, b'{"lc":2,"type":"undefined"}')], [(TYPE, b"")]
 
 def load(serde: SerializerProtocol, data: bytes) -> Any:
     text = data or "null"  # an older saver stored a function as no text
-    defined = json.loads(text, object_hook=_acceptable, parse_int=_number)
-    return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+
+    def through(hook: Callable[[Json], Json]) -> Any:
+        defined = json.loads(text, object_hook=hook, parse_int=_number)
+        return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+
+    try:
+        return through(_acceptable)
+    except (KeyError, TypeError, ValueError):  # JavaScript validates no message
+        return through(lambda fields: _set_aside(_acceptable(fields)))
 
 
 def with_contents(value: Any) -> Any:
@@ -62,6 +74,24 @@ def _acceptable(fields: Json) -> Json:
     return {name: part for name, part in fields.items() if part != _UNDEFINED}
 
 
+def _set_aside(fields: Json) -> Json:
+    """Keeps a message from the serializer, as text."""
+    match fields:
+        case {"lc": 1, "id": ["langchain_core", "messages", str(name)], "kwargs": dict(given)} if name in _MESSAGES:
+            return {"lc": 2, "type": _SET_ASIDE, "name": name, "fields": json.dumps(given)}
+    return fields
+
+
+def _message(name: str, fields: Json) -> BaseMessage:
+    """Takes one that validation refuses as it is, as the serializer does in its own form."""
+    if "content_blocks" in fields:
+        fields.setdefault("content", fields.pop("content_blocks"))
+    try:
+        return _MESSAGES[name](**fields)
+    except (KeyError, TypeError, ValueError):
+        return _MESSAGES[name].model_construct(**fields)
+
+
 def _revived(value: Any) -> Any:
     if type(value) is list:
         return [_revived(each) for each in value]
@@ -72,6 +102,8 @@ def _revived(value: Any) -> Any:
     match fields := {name: _revived(part) for name, part in value.items()}:
         case {"lc": 2, "type": "undefined"}:
             return None
+        case {"lc": 2, "type": kind, "name": str(name), "fields": str(text)} if kind == _SET_ASIDE:
+            return _message(name, _unescaped(json.loads(text)))
         case {"lc": 2, "type": "delta_snapshot", "value": snapshot}:
             return _DeltaSnapshot(snapshot)
         case {"lc": 2, "id": ["Uint8Array"], "args": [numbers]}:
