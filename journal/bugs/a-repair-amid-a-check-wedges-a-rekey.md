@@ -10,4 +10,4 @@
 
 To refuse the repair would leave the shard to a restore, and to drop the row would lose it.
 
-**Test.** `test_a_rekey_ends_though_a_repair_brings_a_collision_back`.
+**Tests.** `TestACollisionAfterTheOrderToMoveRollsARekeyBack`, `TestAShardWithACollisionFollowsTheRollbackOfTheOthers`, `test_a_rekey_ends_though_a_repair_brings_a_collision_back`.

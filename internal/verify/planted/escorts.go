@@ -73,6 +73,12 @@ var escortBugs = []bug{
 		sign:    sign{"a repair lost an entry of the feed", "repair: the feed has lost"},
 	},
 	{
+		name: "collided-shard-moves", promise: check.Saved,
+		mistake: "A shard that has found a collision begins the rollback of the others as if it had moved its rows.",
+		edits:   []edit{{"store/migrate/migrate.go", `if order.Collided && order.Seq == r.Seq && r.objects() {`, `if false {`}},
+		test:    test{"store/shard", "TestAShardWithACollisionFollowsTheRollbackOfTheOthers"},
+	},
+	{
 		name: "repair-forgets-a-purge", promise: check.Saved,
 		mistake: "A repair takes a receipt from purged back to erased.",
 		edits:   []edit{{"store/shard/purge.go", `if note.Purged == nil {`, `if true {`}},
