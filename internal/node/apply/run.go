@@ -71,7 +71,7 @@ func (p *Pool) decode(raw *raftpb.Entry, e *wire.Entry) error {
 	*e = wire.Entry{}
 	c := codec.Decoder(raw.GetData())
 	if e.Code(&c); p.AlwaysLooks {
-		e.Look = wire.Look{Confined: e.Look.Confined, Key: e.Look.Key}
+		e.Look.Fresh, e.Look.Effect = wire.Fresh{}, nil
 	}
 	return c.Finish()
 }
