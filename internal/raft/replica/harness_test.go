@@ -62,7 +62,7 @@ var voters = []wire.NodeID{1, 2, 3}
 func newGroup(t *testing.T) *group { return startGroup(t, false) }
 
 func startGroup(t *testing.T, thrifty bool) *group {
-	g := &group{t: t, thrifty: thrifty, fence: memory.StoreVersion, random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
+	g := &group{t: t, thrifty: thrifty, fence: fenceFor(t), random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
 	for _, id := range voters {
 		g.start(id, memkv.New(), false)
 	}

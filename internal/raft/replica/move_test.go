@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -351,4 +352,23 @@ func TestALiveVoterStaysIfTwoOthersHaveJustDied(t *testing.T) {
 	if g.members[1].Version != wire.After(g.move.ID) {
 		t.Fatalf("the move has stopped at %+v", g.members[1].Roster)
 	}
+}
+
+// Their groups have an earlier fence under this test's name; see fenceFor.
+func TestMovesInSingleSteps(t *testing.T) {
+	for _, test := range []func(*testing.T){
+		TestEveryVoterIsReplaced, TestDeadVoterDoesNotHoldUpItsReplacement, TestANewcomerThatReachesOnlyTheLeaderReplacesADeadVoter,
+		TestADeposedLeaderConfirmsNoNewcomer, TestLeaderThatLeavesHoldsUpNoWrite, TestMoveToADeadNewcomerIsTakenBack, TestOldDiskAsksTheNewRoster,
+		TestForgetfulNewcomerWaitsIfItMayHaveVoted, TestReplicaIsNeverTwoRostersBehindItsLog, TestMessagesFromAnEarlierStintDoNotCount,
+		TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving, TestALiveVoterStaysIfTwoOthersHaveJustDied, TestASidelinedNodeNeedsBothVotersBesideALearner,
+	} {
+		t.Run("", test)
+	}
+}
+
+func fenceFor(t *testing.T) memory.Version {
+	if strings.HasPrefix(t.Name(), "TestMovesInSingleSteps") {
+		return memory.JointSwaps - 1
+	}
+	return memory.StoreVersion
 }
