@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -95,9 +94,6 @@ func TestAnEmptyNodeStaysWhileADrainNeedsIt(t *testing.T) {
 }
 
 func TestARaiseStopsNoShardThatIsMovingOntoAnOldNode(t *testing.T) {
-	if openbug.Reproduces(t, "the raise is accepted") {
-		return
-	}
 	g := genesis(5, 1, 1)
 	g.StoreVersion = memory.StoreVersion - 1
 	c := found(t, g)
@@ -109,5 +105,39 @@ func TestARaiseStopsNoShardThatIsMovingOntoAnOldNode(t *testing.T) {
 	call, refusal := c.Admit(new(raise(memory.StoreFleet, memory.StoreVersion, true)))
 	if refusal == nil && c.call(*call).Err == nil {
 		t.Error("the raise is accepted, though it stops two of the three nodes that a shard is moving to")
+	}
+	c.end(c.order(1, 1, 2, 4))
+	if _, refusal := c.Admit(new(raise(memory.StoreFleet, memory.StoreVersion, true))); refusal != nil {
+		t.Errorf("after the move the raise gets %v", refusal)
+	}
+}
+
+func TestNoMoveIsOrderedOntoANodeThatARaiseWillStop(t *testing.T) {
+	g := genesis(5, 1, 1)
+	g.StoreVersion = memory.StoreVersion - 1
+	c := found(t, g)
+	for _, id := range []wire.NodeID{1, 2, 3, 4} {
+		c.apply(wire.Command{Reports: []wire.NodeReport{{Node: id, StoreVersion: memory.StoreVersion}}})
+	}
+	logged := func(onto wire.NodeID, beside ...wire.Call) int {
+		return len(c.SafeMoves(&wire.Command{Moves: []wire.MoveOrder{{Group: 1, Voters: []wire.NodeID{1, 2, onto}}}, Calls: beside}))
+	}
+	evict := raise(memory.StoreFleet, memory.StoreVersion, true)
+	want(t, "orders before the raise", logged(5), 1)
+	want(t, "orders in the raise's command", logged(5, evict), 0)
+	c.ok(evict)
+	want(t, "orders during the raise", logged(5), 0)
+	want(t, "orders onto a new node", logged(4), 1)
+}
+
+func TestAFoundersNewZoneIsTakenFromItsFloorOn(t *testing.T) {
+	for floor, taken := range map[memory.Version]bool{memory.ReportedZones - 1: false, memory.ReportedZones: true} {
+		g := genesis(3, 1, 1)
+		g.StoreVersion = floor
+		c := found(t, g)
+		for _, zone := range []string{"elsewhere", ""} {
+			c.apply(wire.Command{Reports: []wire.NodeReport{{Node: 3, Zone: zone}}})
+			want(t, "the new zone is in the map", c.View().Map.Member(3).Zone == "elsewhere", taken)
+		}
 	}
 }

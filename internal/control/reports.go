@@ -21,7 +21,7 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 	if member == nil || member.Lost {
 		return nil
 	}
-	news := &wire.NodeReport{Node: report.Node, Address: report.Address, StoreVersion: report.StoreVersion}
+	news := &wire.NodeReport{Node: report.Node, Address: report.Address, Zone: m.zoneNews(member, report), StoreVersion: report.StoreVersion}
 	for _, id := range report.Lost {
 		if lost := m.cluster.Member(id); lost != nil && !lost.Lost {
 			news.Lost = append(news.Lost, id)
@@ -50,10 +50,21 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 			news.Moved = append(news.Moved, end)
 		}
 	}
-	if news.Lost == nil && news.Moved == nil && news.Leads == nil && news.Disk == 0 && !m.moved(report) && !m.upgraded(report) {
+	if m.changesNothing(news) {
 		return nil
 	}
 	return news
+}
+
+func (m *Machine) changesNothing(news *wire.NodeReport) bool {
+	return news.Lost == nil && news.Moved == nil && news.Leads == nil && news.Disk == 0 && news.Zone == "" && !m.moved(news) && !m.upgraded(news)
+}
+
+func (m *Machine) zoneNews(member *wire.Member, report *wire.NodeReport) string {
+	if report.Zone == member.Zone || m.floors.Store.Version < memory.ReportedZones {
+		return ""
+	}
+	return report.Zone
 }
 
 // diskNews returns the name to list for a member's disk, if any, and whether it follows one that was never listed.
@@ -76,7 +87,7 @@ func (m *Machine) upgraded(r *wire.NodeReport) bool {
 	return r.StoreVersion != 0 && r.StoreVersion != m.binaries[r.Node]
 }
 
-// hear takes in a report. A stale address or store version is put right by the
+// hear takes in a report. A stale address, zone or store version is put right by the
 // node's next one.
 func (m *Machine) hear(report *wire.NodeReport) {
 	news := m.News(report)
@@ -89,6 +100,9 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	if m.moved(news) {
 		m.changeMember(news.Node, func(member *wire.Member) { member.Address = news.Address })
+	}
+	if news.Zone != "" {
+		m.changeMember(news.Node, func(member *wire.Member) { member.Zone = news.Zone })
 	}
 	if news.Disk != 0 {
 		m.changeMember(news.Node, func(member *wire.Member) {

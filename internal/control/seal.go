@@ -20,7 +20,7 @@ var errSealed = invalid("an owner is a name or a template; write {{ and }} for l
 
 // Admit returns what the leader should log for a call, or why it logs nothing.
 func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
-	if err := m.checkTemplates(call); err != nil {
+	if err := cmp.Or(m.checkTemplates(call), m.checkEviction(call)); err != nil {
 		return nil, err
 	}
 	if BearsOnNames(call.Verb) && len(m.oldPolicies()) > 0 {

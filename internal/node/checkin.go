@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -121,6 +122,9 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, NewDisk: n.cfg.NewDisk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.Full(), Unreached: n.unreached(now)},
+	}
+	if self := peers.Founder(n.cfg.Founders, n.cfg.ID); self != nil {
+		report.Zone = self.Zone
 	}
 	report.BackupKeys = n.cfg.BackupKeys.IDs()
 	report.Certificates = n.certificatesInUse()

@@ -33,6 +33,7 @@ type Genesis struct {
 type NodeReport struct {
 	Node         NodeID           `json:"node"`
 	Address      string           `json:"address"`
+	Zone         string           `json:"zone,omitempty"` // of a founder, by its own --peers; logged from store floor 8
 	StoreVersion memory.Version   `json:"store_version"`
 	Disk         uint64           `json:"disk,omitempty"`     // names the disk of its store; logged from store floor 6
 	NewDisk      bool             `json:"new_disk,omitempty"` // that disk began empty; logged from store floor 7

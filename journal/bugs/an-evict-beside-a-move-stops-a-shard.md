@@ -2,10 +2,11 @@
 
 **Found by** a tester of the operator's tools.
 
-**How it shows.** A shard of one old node was moving onto another. The raise was accepted, both stopped, and the shard had no majority until one was upgraded.
+**How it showed.** A shard of one old node was moving onto another. The raise was accepted, both stopped, and the shard had no majority until one was upgraded.
 
-**Cause.** `checkMajorities` counts only the map's replicas, and the planner does not look at versions.
+**Cause.** `checkMajorities` counted only the map's replicas, and the planner did not look at versions.
 
-**Open.** No fix has been tried. The leader must check both ends of each move, and order none onto an old node while a raise is open.
+**Fix.** The leader refuses such a raise if any roster on a move's way could lack a majority, and orders no move onto an old node while it is open (`control/eviction.go`).
+Binaries of both versions apply that raise, so its effect is unchanged. A control leader of version 7 makes neither check.
 
-**Test.** `TestARaiseStopsNoShardThatIsMovingOntoAnOldNode` is expected to fail.
+**Tests.** `TestARaiseStopsNoShardThatIsMovingOntoAnOldNode` and `TestNoMoveIsOrderedOntoANodeThatARaiseWillStop`.

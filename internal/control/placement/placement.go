@@ -40,6 +40,7 @@ type Facts struct {
 	Behind       map[wire.NodeID][]wire.GroupID // the shards in which each has yet to catch up
 	Stuck        []wire.NodeID                  // have gained nothing on those for ReplaceAfter
 	Full         []wire.NodeID                  // have no room for a copy of a shard
+	Evicted      []wire.NodeID                  // are about to be stopped by a raise of the store floor
 	AwaitedZones map[string]bool                // are out, or have just returned
 	Unsteady     bool                           // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
@@ -94,6 +95,7 @@ type node struct {
 	aside    bool
 	ails     bool
 	full     bool
+	evicted  bool
 	silent   time.Duration
 	// While requests count, a node stands in if it leads a shard whose preferred leader abstains.
 	standsIn, abstains bool
@@ -129,6 +131,7 @@ func survey(facts Facts) *plan {
 		n.up, n.silent = facts.Health(n.ID)
 		n.up, n.gone = n.up && !n.Lost, n.Lost || !n.up && n.silent > facts.ReplaceAfter
 		n.aside = !n.up && !n.Lost && slices.Contains(facts.Aside, n.ID)
+		n.evicted = slices.Contains(facts.Evicted, n.ID)
 		n.ails, n.full = slices.Contains(facts.Ailing, n.ID), slices.Contains(facts.Full, n.ID)
 		if nodes[n.ID] = n; n.stays() {
 			p.staying = append(p.staying, n)
@@ -165,7 +168,7 @@ func survey(facts Facts) *plan {
 }
 
 func (n *node) stays() bool  { return !n.gone && !n.Draining }
-func (n *node) usable() bool { return n.up && n.stays() }
+func (n *node) usable() bool { return n.up && n.stays() && !n.evicted }
 func (n *node) free() bool   { return n.moves < movesPerNode }
 
 // count adds a shard to its voters' figures, or with -1 takes it away.

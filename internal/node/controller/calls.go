@@ -75,6 +75,9 @@ func (c *Controller) redirect(now time.Duration, reply func(wire.Reply)) {
 
 func (c *Controller) enqueue(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
 	call, err := c.state.Admit(call)
+	if err == nil && c.inFlight && c.ordering && c.state.BeginsEviction(call) { // it was admitted without those moves
+		err = memory.Errorf(memory.Unavailable, "moves are being ordered; try again")
+	}
 	if err == nil {
 		call, err = c.admitTarget(call, now)
 	}

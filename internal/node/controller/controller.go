@@ -83,6 +83,7 @@ type Controller struct {
 	dated    map[*wire.Call]struct{} // the calls with a not-after time, until their reply
 	urgent   bool                    // more is waiting than some renewals, which can wait for a tick
 	inFlight bool
+	ordering bool // the latest command has moves
 	leadOwed bool // a round of lead was put off for the command in flight
 	raising  bool // into the window
 	tickAt   time.Duration
@@ -172,6 +173,8 @@ func (c *Controller) submit(now time.Duration) {
 		return
 	}
 	replies := c.queue.Fill(&c.next, c.state)
+	c.next.Moves = c.state.SafeMoves(&c.next)
+	c.ordering = len(c.next.Moves) > 0
 	e := wire.JSONEntry(wire.CommandEntry, c.next)
 	e.Time = c.group.Present(now)
 	questions := c.questions

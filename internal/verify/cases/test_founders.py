@@ -5,7 +5,7 @@ import signal
 import time
 
 from harness import Cluster, end, until, within
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def test_founders_with_empty_disks_found_no_second_cluster() -> None:
@@ -31,7 +31,6 @@ def test_founders_with_empty_disks_found_no_second_cluster() -> None:
         promise(c.get("ana", "note"), "a second cluster calls a live memory missing")
 
 
-@open_bug
 def test_a_founders_new_zone_is_taken_or_refused() -> None:
     c = Cluster(nodes=3)
     end(c.nodes[3])

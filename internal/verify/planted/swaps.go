@@ -75,6 +75,12 @@ var swapBugs = []bug{
 		test:    test{"raft/replica", "TestARejoinInASwapFromThreeVotersSparesNobody"},
 	},
 	{
+		name: "move-onto-an-evicted-node", promise: check.Available,
+		mistake: "A move is ordered onto an old node in the very command whose raise evicts it.",
+		edits:   []edit{{"control/eviction.go", `m.Evicted(command.Calls...)`, `m.Evicted()`}},
+		test:    test{"control", "TestNoMoveIsOrderedOntoANodeThatARaiseWillStop"},
+	},
+	{
 		name: "leader-sleeps-amid-a-swap", promise: check.Linearizable,
 		mistake: "A leader sleeps amid a swap, and so serves by the leases of any majority.",
 		edits:   []edit{{"raft/replica/sleep.go", `!r.AtRest()`, `r.Learner != 0`}},
