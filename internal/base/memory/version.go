@@ -164,9 +164,6 @@ const (
 	// ReportedZones has the map take the zone that a founder is started with.
 	ReportedZones = SteadyVersion
 
-	// LatchedStores has a node mark its store so that older binaries stop before they touch it.
-	LatchedStores = SteadyVersion
-
 	// KeyedTemplates keeps a list of templates for one owner only while that owner has a key.
 	KeyedTemplates = SteadyVersion
 

@@ -96,14 +96,18 @@ func (p *plan) mend(g *group) {
 		// than a newcomer that has died. Places that the group was only to grow by lapse.
 		places := min(len(g.voters), max(size, len(g.held)))
 		live := slices.DeleteFunc(slices.Concat(g.voters, g.held), func(n *node) bool { return !n.up })
-		for _, n := range slices.Concat(live, g.voters) {
-			if len(voters) < places && !voters.has(n) {
-				voters = append(voters, n)
+		for _, candidates := range []team{live, g.voters} {
+			for left := candidates.less(voters); len(voters) < places && len(left) > 0; left = left.less(voters) {
+				// A newcomer may have taken the zone of one of them.
+				voters = append(voters, slices.MinFunc(left, func(a, b *node) int { return voters.inZone(a.Zone) - voters.inZone(b.Zone) }))
 			}
 		}
 		voters = voters[:min(len(voters), places)]
 	}
 	if len(voters) == len(g.voters) && len(voters.less(g.voters)) == 0 {
+		return
+	}
+	if p.NewLeader && voters.crowding() > g.voters.crowding() {
 		return
 	}
 	if heir := p.heir(g, voters, kept); heir < len(voters) && !voters.has(g.voters[0]) {

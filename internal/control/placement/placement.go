@@ -43,6 +43,7 @@ type Facts struct {
 	Evicted      []wire.NodeID                  // are about to be stopped by a raise of the store floor
 	AwaitedZones map[string]bool                // are out, or have just returned
 	Unsteady     bool                           // so nothing moves merely for balance
+	NewLeader    bool                           // so a node that is not up may only have yet to find it, and no zone is crowded for want of one
 	Loads        map[wire.GroupID]wire.ShardLoad
 	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading
 	Planner      wire.NodeID                  // the control group's leader

@@ -19,15 +19,17 @@ const replaceAfter = 5 * time.Minute
 type cluster struct {
 	testing.TB
 	wire.Map
-	zones  int
-	silent map[wire.NodeID]time.Duration
-	loads  map[wire.GroupID]wire.ShardLoad
-	random *rand.Rand
-	copies int
-	full   []wire.NodeID
-	ailing []wire.NodeID
+	zones   int
+	silent  map[wire.NodeID]time.Duration
+	loads   map[wire.GroupID]wire.ShardLoad
+	random  *rand.Rand
+	copies  int
+	full    []wire.NodeID
+	ailing  []wire.NodeID
+	evicted []wire.NodeID
 
-	planner wire.NodeID
+	planner   wire.NodeID
+	newLeader bool
 }
 
 func newCluster(t testing.TB, nodes, zones, shards int) *cluster {
@@ -57,7 +59,7 @@ func (c *cluster) skew() {
 
 func (c *cluster) plan() []wire.MoveOrder {
 	return placement.Plan(placement.Facts{
-		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full, Ailing: c.ailing, Planner: c.planner,
+		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full, Ailing: c.ailing, Evicted: c.evicted, NewLeader: c.newLeader, Planner: c.planner,
 		Health: func(id wire.NodeID) (bool, time.Duration) { return c.silent[id] == 0, c.silent[id] },
 		Rested: func(wire.GroupID) (bool, bool) { return true, true },
 	})

@@ -160,3 +160,41 @@ func TestAMoveOfTheControlGroupToLostVotersIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+// A zone's other node takes only two copies at once, so some shards can replace only one of their two leavers.
+func TestNoShardIsOrderedIntoOneZoneWhileSeveralNodesDrain(t *testing.T) {
+	for drained := range 27 {
+		c := newCluster(t, 6, 3, 24)
+		for zone, choice := range []int{drained % 3, drained / 3 % 3, drained / 9} {
+			if choice < 2 {
+				c.Members[zone+3*choice].Draining = true
+			}
+		}
+		for c.round() {
+			for _, s := range c.Shards {
+				if !c.outlivesEachZone(s.Destined()) {
+					t.Fatalf("shard %d on nodes %v is ordered to %v", s.ID, s.Replicas, s.Destined())
+				}
+			}
+		}
+	}
+}
+
+func TestANodeThatARaiseWillStopIsGivenNothing(t *testing.T) {
+	c := newCluster(t, 9, 3, 24)
+	c.Members[0].Draining, c.evicted = true, []wire.NodeID{7}
+	held := len(c.shardsFor(7))
+	if c.settle(); len(c.shardsFor(7)) > held || c.holds(1) > 0 {
+		t.Errorf("node 7 has gone from %d shards to %d, and node 1 holds %d groups", held, len(c.shardsFor(7)), c.holds(1))
+	}
+}
+
+func TestANewLeaderCrowdsNoZoneForWantOfANodeThatItHasYetToHear(t *testing.T) {
+	c := newCluster(t, 6, 3, 4)
+	c.Members[0].Draining, c.silent[4], c.newLeader = true, 100*time.Millisecond, true
+	for _, order := range c.plan() {
+		if !c.outlivesEachZone(order.Voters) {
+			t.Errorf("group %d is ordered to %v", order.Group, order.Voters)
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (c *Controller) facts(now time.Duration) placement.Facts {
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
 		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Leaders: c.leaders, Planner: c.Self, Seed: c.Random.Uint64(),
-		Cuts: c.noteCuts(now), Aside: c.aside(now), Behind: c.behind(now), Evicted: c.state.Evicted(),
+		Cuts: c.noteCuts(now), Aside: c.aside(now), Behind: c.behind(now), Evicted: c.state.Evicted(), NewLeader: now-since < UpFor,
 		Ailing: c.troubled(wire.Troubles.Ails, now), Full: c.troubled(func(t wire.Troubles) bool { return t.DiskFull }, now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
 			if at, heard := wellAt[id]; heard && now-at < UpFor {

@@ -81,6 +81,12 @@ var swapBugs = []bug{
 		test:    test{"control", "TestNoMoveIsOrderedOntoANodeThatARaiseWillStop"},
 	},
 	{
+		name: "new-leader-crowds-a-zone", promise: check.Available,
+		mistake: "A new control leader drains a node into another zone, since the rest of its own has yet to check in.",
+		edits:   []edit{{"control/placement/mend.go", `p.NewLeader && `, `false && `}},
+		test:    test{"control/placement", "TestANewLeaderCrowdsNoZoneForWantOfANodeThatItHasYetToHear"},
+	},
+	{
 		name: "leader-sleeps-amid-a-swap", promise: check.Linearizable,
 		mistake: "A leader sleeps amid a swap, and so serves by the leases of any majority.",
 		edits:   []edit{{"raft/replica/sleep.go", `!r.AtRest()`, `r.Learner != 0`}},
