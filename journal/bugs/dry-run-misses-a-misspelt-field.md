@@ -8,6 +8,6 @@
 
 **Fix.** After the count, the command reads memories that would move until it has seen each field, in at most 1,000 calls. It names the fields that it has not seen, and the size of its sample. It is no refusal, since a field may be rare.
 
-**What is left for store version 8.** An exact count, which callers over HTTP would get too, needs a number for each field in the shards' stored progress and in their reports.
+**What is left for a later store version.** An exact count, which callers over HTTP would get too, needs a number for each field in the shards' stored progress and in their reports.
 
 **Test.** `TestADryRunNamesAFieldThatNoMemoryHas` in `cmd/lethe`.
