@@ -161,3 +161,40 @@ func TestTheRetryOfALostTouchUndoesNoShortenedDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriesUndoNothingAfterASecondRepair(t *testing.T) {
+	w := newWreck(t, saving("old"))
+	retries := []func() memory.Code{w.retriable(put("shortened", time.Hour)), w.retriable(put("erased", time.Hour)), w.retriable(eraseKey("old"))}
+	w.loseAfter(func() {
+		for _, send := range retries {
+			w.mustPass(send())
+		}
+		w.do(touchFor("shortened", time.Second))
+		w.do(eraseKey("erased"))
+	})
+	w.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		return letter.Group == 1 && letter.Topic == wire.OfferTopic
+	}
+	w.repair()
+	w.wait(20 * time.Second)
+
+	// The only voter comes back without its last erase.
+	old := w.survivor.disk.Copy()
+	w.do(eraseKey("other"))
+	w.survivor.kill()
+	w.survivor.disk, w.survivor.witness = old, nil
+	w.survivor.start()
+	w.wait(10 * time.Second)
+	w.repair()
+	w.wait(wire.DefaultNotAfter)
+	later := put("old", time.Hour)
+	later.IfEpoch = new(uint64(3))
+	w.do(later)
+
+	for i, send := range retries {
+		if code := send(); code != memory.OutcomeUnknown {
+			t.Errorf("retry %d gets %q", i, code)
+		}
+	}
+	w.mustPass(w.retriable(put("new", time.Hour))())
+}

@@ -23,25 +23,36 @@ const mayRepeatKeptWords = "the shard has been repaired, and this may be a late 
 func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, error) {
 	repair, repairedAt := &st.rules.Repair, memory.Time(st.rules.RevisionBase)
 	from := st.time.Add(-wire.MaxNotAfter - notAfterSlack)
-	if repair.Missed == 0 || from > repairedAt || req.Fingerprint == 0 {
+	// The state tells only of the latest repair. An earlier one may have kept any write that can still be retried.
+	again, lostAfter := repair.Count > 1, repair.LostAfter
+	if again {
+		lostAfter = min(lostAfter, from)
+	}
+	if repair.Missed == 0 && !again || from > repairedAt || req.Fingerprint == 0 {
 		return false, nil
 	}
 	v := barrier.Read(st.batch, st.rules.Barrier(), st.time, 0)
 	o := v.Owner(place)
-	if undoes, err := st.undoesKeptDeadline(o, req); undoes || err != nil || !req.Erases() && !req.Reopens() {
+	if undoes, err := st.undoesKeptDeadline(o, req, lostAfter); undoes || err != nil {
 		return undoes, cmp.Or(err, v.Err())
 	}
 	if req.Reopens() {
-		closedSinceLoss := o.Closed() && erase.TimeOf(st.batch, place, o.Epoch(), st.time) >= repair.LostAfter
+		closedSinceLoss := o.Closed() && erase.TimeOf(st.batch, place, o.Epoch(), st.time) >= lostAfter
 		return closedSinceLoss, v.Err()
-	}
-	putSince := o.LastRevision() > st.rules.RevisionBase
-	if o.Closed() || !putSince && !req.Ops[0].Closes() { // a repeat takes nothing, and ends no reopening
-		return false, v.Err()
 	}
 	before, after, err := st.missedErases(place)
 	if after == 0 {
-		return false, err
+		return false, cmp.Or(err, v.Err())
+	}
+	if again {
+		if st.putsErased(o, req, 0, before, from) {
+			return true, v.Err()
+		}
+		before = 0
+	}
+	putSince := again || o.LastRevision() > st.rules.RevisionBase
+	if !req.Erases() || o.Closed() || !putSince && !req.Ops[0].Closes() { // a repeat takes nothing, and ends no reopening
+		return false, v.Err()
 	}
 	erases := o.ErasesBetween(before, after, from)
 	for i := range req.Ops {
@@ -54,7 +65,7 @@ func (st *step) mayRepeatKeptWrite(place memory.Hash, req *wire.Request) (bool, 
 
 // undoesKeptDeadline reports whether a request puts or touches a name, or a thread, whose deadline a missed write has brought forward.
 // The repair has left evidence of those for imports.
-func (st *step) undoesKeptDeadline(o *barrier.Owner, req *wire.Request) (bool, error) {
+func (st *step) undoesKeptDeadline(o *barrier.Owner, req *wire.Request, lostAfter memory.Time) (bool, error) {
 	for i := range req.Ops {
 		for _, scope := range st.deadlineScopes(o, req, &req.Ops[i]) {
 			stored := st.batch.Get(layout.Imported(o.Place(), scope))
@@ -65,7 +76,7 @@ func (st *step) undoesKeptDeadline(o *barrier.Owner, req *wire.Request) (bool, e
 			if err := codec.Decode(stored, &kept); err != nil {
 				return false, err
 			}
-			if st.rules.Repair.LostAfter <= kept.UpdatedAt && kept.UpdatedAt < memory.Time(st.rules.RevisionBase) {
+			if lostAfter <= kept.UpdatedAt && kept.UpdatedAt < memory.Time(st.rules.RevisionBase) {
 				return true, nil
 			}
 		}

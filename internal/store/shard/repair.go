@@ -184,23 +184,31 @@ func (st *step) missedErases(place memory.Hash) (before, after uint64, _ error) 
 // It leaves a put that names an epoch to that condition, which fails if the epoch is from before those erases.
 func (w *writing) checkLostPuts() (*memory.Error, error) {
 	o, from := w.owner, w.time.Add(-wire.MaxNotAfter-notAfterSlack)
-	if w.rules.Repair.Count == 0 || from > memory.Time(w.rules.RevisionBase) || o.Epoch() == 0 || w.req.Guard != nil {
+	if w.rules.Repair.Count == 0 || from > memory.Time(w.rules.RevisionBase) || o.Epoch() == 0 {
 		return nil, nil
 	}
 	before, after, err := w.missedErases(o.Place())
 	if after == 0 {
 		return nil, err
 	}
+	if w.putsErased(o, w.req, before, after, from) {
+		return errMayRepeatLostPut, nil
+	}
+	return nil, nil
+}
+
+// putsErased reports whether a request puts, without naming an epoch, what the erases between two epochs have covered since a time.
+func (st *step) putsErased(o *barrier.Owner, req *wire.Request, before, after uint64, from memory.Time) bool {
 	erases := o.ErasesBetween(before, after, from)
-	for i := range w.req.Ops {
-		op := &w.req.Ops[i]
-		namesEpoch := op.IfOwnerEpoch != nil || op.IfEpoch != nil && !op.AsksOtherNames()
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		namesEpoch := req.Guard != nil || op.IfOwnerEpoch != nil || op.IfEpoch != nil && !op.AsksOtherNames()
 		if op.Kind != wire.Put || op.Line != nil || namesEpoch {
 			continue
 		}
-		if name, status := w.names().Resolve(w.req.NameOf(op)); status != rekey.Gone && o.Erased(erases, name, barrier.Lineage{}, before) {
-			return errMayRepeatLostPut, nil
+		if name, status := st.names().Resolve(req.NameOf(op)); status != rekey.Gone && o.Erased(erases, name, barrier.Lineage{}, before) {
+			return true
 		}
 	}
-	return nil, nil
+	return false
 }

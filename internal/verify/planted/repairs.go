@@ -55,6 +55,12 @@ var repairBugs = []bug{
 		test:    test{"node", "TestARetryOfALostPutRevivesNothing"},
 	},
 	{
+		name: "second-repair-forgets-the-first", promise: check.Gone,
+		mistake: "After a second repair, a retry undoes what the first has kept.",
+		edits:   []edit{{"store/shard/lost_keys.go", `repair.Count > 1`, `false`}},
+		test:    test{"node", "TestRetriesUndoNothingAfterASecondRepair"},
+	},
+	{
 		name: "restore-follows-the-lost-nodes", promise: check.Saved,
 		mistake: "A restore takes the increments of lost nodes that still run, in place of the repaired shard's.",
 		edits:   []edit{{"backup/search.go", ` || l.Repairs < r.part.Repairs`, ``}},
