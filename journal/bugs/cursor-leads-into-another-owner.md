@@ -13,4 +13,4 @@ The shard checks that, so a renewing list renews nothing of the other owner. At 
 
 **Tests.** `TestACursorHoldsOnlyForItsOwner`, `TestAWalkGoesOnAcrossTheRaiseToStoreFloor6`, `test_a_cursor_does_not_lead_on_into_another_owners_memories`.
 
-**Open below floor 6,** where a cursor names no owner. `test_at_floor_5_a_cursor_leads_into_no_other_owners_memories` is expected to fail.
+It stayed open below floor 6, where a cursor names no owner. No binary of today serves there.

@@ -19,4 +19,4 @@ On three nodes of one busy machine, none of 300 runs saved after a delete in the
 
 **Tests.** In `test_saver_rules.py`: `test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete`, its twin for another process, and `test_deletes_before_a_run_or_of_other_threads_do_not_fail_it`. `TestAGetTellsTheLastEraseOfItsName`.
 
-**Open below floor 6,** where no read tells when a namespace was erased. `test_at_floor_5_a_waiting_run_saves_nothing_in_a_deleted_thread` is expected to fail.
+It stayed open below floor 6, where no read tells when a namespace was erased. No binary of today serves there.
