@@ -133,6 +133,25 @@ func TestARestoreKeepsAConfirmedEraseWhoseMarkIsLost(t *testing.T) {
 	}
 }
 
+// An early run is what 623c70bf writes for every shipment.
+func TestARestoreKeepsAnEraseOfAnOlderLeaderWhoseMarkIsLost(t *testing.T) {
+	if openbug.Reproduces(t, "a restore has") {
+		return
+	}
+	c, target := withOldMemory(withIncrements(newClusterAt(t, memory.EscortedErases-1)))
+	before := maps.Clone(target.Bucket)
+	target.refuses = true
+	c.doBatch(put("new", time.Hour), eraseKey("old"))
+	for name, object := range target.Bucket {
+		if strings.HasSuffix(name, "-early") {
+			before[name] = object
+		}
+	}
+	if target.Bucket = before; c.tallyOf(target).Erased != 1 {
+		t.Error("a restore has the erased memory")
+	}
+}
+
 func TestOnlyAnEraseThatSparesUnsentWritesCostsAParcel(t *testing.T) {
 	c, target := newClusterWithOldMemory(t)
 	writes, owner := target.writes, c.owner
