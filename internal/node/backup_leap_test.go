@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -114,6 +115,24 @@ func TestWhatWasShortenedAndRanOutAfterALeapStaysOut(t *testing.T) {
 	c.expect("shortened", 1)
 	c.stopFor(time.Hour)
 	c.expect("shortened", 0)
+}
+
+func TestWhatWrongClocksHadHiddenHasTheDeadlineOfItsOverwrite(t *testing.T) {
+	if openbug.Reproduces(t, `a get of "k" finds 1 records`) {
+		return
+	}
+	lost := newCluster(t, 1)
+	lost.do(put("k", time.Hour))
+	target := lost.backUpToDirectory()
+	before := lost.backups()[0].Time
+	lost.stopFor(month)
+	lost.do(put("k", time.Second))
+	lost.wait(5 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(time.Minute)
+	c.restoreFrom(target, before, dawn.Add(lost.now))
+	c.expect("k", 0)
 }
 
 func TestARestoreSoonAfterALeapKeepsOutWhatWasShortenedSince(t *testing.T) {
