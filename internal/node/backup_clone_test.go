@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -249,3 +250,21 @@ func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {
 type unreadable struct{ directory }
 
 func (unreadable) Get(...string) ([][]byte, error) { return nil, backup.ErrSilent }
+
+func TestNoEraseIsUndoneIfTheClusterIsLostRightAfterItAtAClone(t *testing.T) {
+	if openbug.Reproduces(t, `"drink" finds 1 records`) {
+		return
+	}
+	lost, target, _, mounts := cloneForReplicas(t)
+	for _, m := range lost.members {
+		if mounts[m.id] == nil {
+			m.kill()
+		}
+	}
+	if !lost.confirms(wire.Op{Kind: wire.EraseOwner}) {
+		return
+	}
+	if c := newClusterAfter(lost, 0); c.refusalOfRestore(target, lostAt(dawn.Add(lost.now))) == "" {
+		c.expect("drink", 0)
+	}
+}

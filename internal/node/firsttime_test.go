@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -146,4 +147,32 @@ func TestTheTargetsClockBearsOutOnlyTheTrueTime(t *testing.T) {
 	c.mustAskForTheTime()
 	c.stopAll(func() { c.setClocks(0) })
 	c.mustHaveTheTime()
+}
+
+func TestAClusterComesBackByItselfAfterALongPowerCut(t *testing.T) {
+	if openbug.Reproduces(t, "lethe node accept-time") {
+		return
+	}
+	c := newCluster(t, 3)
+	c.stopAll(func() { c.now += month })
+	c.mustHaveTheTime()
+}
+
+func TestClocksThatAreALittleAheadEndNoMemoryEarly(t *testing.T) {
+	if openbug.Reproduces(t, `"turn" finds 0 records`) {
+		return
+	}
+	for name, mislead := range map[string]func(*cluster){
+		"at a start": func(c *cluster) { c.stopAll(func() { c.setClocks(time.Minute) }) },
+		"by a step":  func(c *cluster) { c.setClocks(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 3, func(*node.Config) {})
+			c.do(put("turn", 2*time.Minute))
+			mislead(c)
+			c.wait(40 * time.Second)
+			c.wait(40 * time.Second)
+			c.expect("turn", 1)
+		})
+	}
 }

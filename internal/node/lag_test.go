@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -179,4 +180,16 @@ func TestABackupThatIsGivenUpLeavesItsIncrementsAndPatches(t *testing.T) {
 	if c.restores(target, 39); target.count("/patch-") == 0 {
 		t.Error("the target has no patch")
 	}
+}
+
+func TestAKillOfAllNodesNeedsNoPatch(t *testing.T) {
+	if openbug.Reproduces(t, "with 1 patches") {
+		return
+	}
+	c, target := newClusterJustAfterAParcel(t, 3)
+	c.wait(time.Second) // until the followers have applied the write
+	c.stopAll(func() {})
+	c.wait(30 * time.Second)
+	c.restores(target, 2)
+	c.neededNoPatch(target, 1)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 const (
@@ -63,5 +64,18 @@ func TestARekeyGivesWayAtOnceAndComesBackSlowly(t *testing.T) {
 	}
 	if share := after(8*time.Second, 0); share != 3.0/8 {
 		t.Errorf("in the end it has %v", share)
+	}
+}
+
+func TestARekeyKeepsAnEighthOfABusyNode(t *testing.T) {
+	if openbug.Reproduces(t, "a re-key's share is") {
+		return
+	}
+	p, now := admit.NewPacer(), time.Duration(0)
+	for ; now < 5*time.Second; now += tick {
+		p.Observe(admit.Signs{Rekeying: true, Requests: 100, Delayed: 100, CoreWait: slightWait}, now)
+	}
+	if share := p.Share(admit.Rekey, admit.Unhurried, now); share < 1.0/8 {
+		t.Errorf("a re-key's share is %v", share)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -80,4 +81,14 @@ func TestHalfOfAZoneIsReplacedAsUsual(t *testing.T) {
 	if w.pass(2 * replaceAfter); w.holds(9)+w.holds(12) > 0 {
 		t.Fatalf("nodes 9 and 12 hold %d and %d shards", w.holds(9), w.holds(12))
 	}
+}
+
+func TestTheShardsOfALostZoneGetTheirThirdCopyAsThoseOfALostNodeDo(t *testing.T) {
+	if openbug.Reproduces(t, "is in 3 zones, want 2") {
+		return
+	}
+	w := withoutZone(t)
+	w.pass(time.Minute)
+	w.pass(3 * replaceAfter)
+	w.wantZones(2)
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestDigestsKeepToTheirRateInBytes(t *testing.T) {
@@ -19,5 +21,14 @@ func TestDigestsKeepToTheirRateInBytes(t *testing.T) {
 		if got := float64(storeBytes) / (sum / draws).Seconds(); math.Abs(got-want) > 1000 {
 			t.Errorf("a store of %d bytes hashes %.0f a second, want %.0f", storeBytes, got, want)
 		}
+	}
+}
+
+func TestALargeStoreIsComparedAsOftenAsAskedFor(t *testing.T) {
+	if openbug.Reproduces(t, "a difference stays unseen") {
+		return
+	}
+	if gap := digestGap(time.Hour, 60e9, 0.5); gap > 90*time.Minute {
+		t.Errorf("in 60 GB a difference stays unseen for %v", gap)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -150,4 +151,17 @@ func TestAtFloor6ARunsOwnDeleteKeepsItsMeaning(t *testing.T) {
 	r.saves(copyOf("facts/a"))
 	r.fenceStore(memory.OwnDeletes)
 	r.isRefused("another has erased", copyOf("facts/a"))
+}
+
+func TestARunStartsAnItemAfreshBesideAnEraseThatDoesNotConcernIt(t *testing.T) {
+	if openbug.Reproduces(t, "may have gained a source") {
+		return
+	}
+	r := newRun(t)
+	r.resaves("turns/2")
+	r.resaves("facts/unread", "turns/2")
+	r.gets("facts/a")
+	r.erase("turns/2")
+	r.deletes("facts/a")
+	r.saves(copyOf("facts/a"))
 }

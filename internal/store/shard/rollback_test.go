@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/verify/tamper"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -290,4 +291,33 @@ func TestRowsThatStayCostLittleOfThePace(t *testing.T) {
 			t.Errorf("%s was charged for %d rows, want %d", phases[1], rows, want)
 		}
 	}
+}
+
+func TestARollbackMapsNothingBackWithoutItsEvidence(t *testing.T) {
+	if openbug.Reproduces(t, "without a proof") {
+		return
+	}
+	b, place := moved(t)
+	b.ok("ada", on(wire.EraseKey, "notes/old/doomed"))
+	b.run(notesToEpisodic, wire.Audit)
+	if !b.begin(notesToEpisodic, wire.Restore) {
+		t.Fatal("the rollback does not begin")
+	}
+	must(tamper.RemoveEvidence(b.store.engine, place, 1))
+	b.finish()
+	if done := b.state.Report().Migration; done.MappedBack > 0 {
+		t.Errorf("%d rows have come back without a proof", done.MappedBack)
+	}
+}
+
+func TestARollbackProvesARowThatWasNeverMoved(t *testing.T) {
+	b, place := moved(t)
+	b.keep("ada", "notes/late")
+	putBack := b.keepOwner(place)
+	b.ok("ada", on(wire.EraseKey, "notes/late"))
+	b.sweep()
+	putBack()
+	b.holds("ada", "notes/late", "notes/kept", "notes/old/doomed")
+	b.run(notesToEpisodic, wire.Audit, wire.Restore)
+	b.holds("ada", "notes/kept", "notes/old/doomed")
 }

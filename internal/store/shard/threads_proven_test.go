@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -444,4 +445,28 @@ func TestAReKeysMoveDoesNotPassForAPut(t *testing.T) {
 		b.sweep()
 		b.doubts(say("talks/2", ttl(time.Second)))
 	}
+}
+
+func TestAGuessOfVersion6IsInDoubtThoughItsRecordWasTouched(t *testing.T) {
+	if openbug.Reproduces(t, "gets <nil>") {
+		return
+	}
+	k := twoThreadsFit(t)
+	k.stopAtFloor6()
+	for _, path := range []string{"talks/trip/n:1", "talks/trip/n:2"} {
+		touch := on(wire.Touch, path)
+		touch.Lifetime = ttl(time.Hour)
+		k.ok("ana", touch)
+	}
+	k.fenceStore(memory.ProvenThreads).sweep()
+	k.doubts(sayIn("talks", "talks/3", ttl(time.Second)))
+}
+
+func TestAThreadThatVersion5ReKeyedTakesPutsAfterTheRaise(t *testing.T) {
+	if openbug.Reproduces(t, "thread_in_doubt") {
+		return
+	}
+	k := twoThreadsFit(t)
+	k.fenceStore(memory.ProvenThreads).sweep()
+	k.ok("ana", say("talks/trip/n:3", ttl(time.Hour)))
 }

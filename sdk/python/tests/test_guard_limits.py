@@ -358,3 +358,37 @@ def test_a_closing_stops_a_chains_stream_that_is_read_late(store, other, owner, 
     with pytest.raises(StaleEpochError):
         list(stream)
     assert not store.get((owner,), "k")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows who has asked for the callback")
+def test_a_link_of_gevent_stays_guarded_after_its_run(store, other, owner):
+    cleared, outcome = gevent.event.Event(), gevent.event.AsyncResult()
+
+    def node(_):
+        item = store.get((owner,), "k")
+
+        def save(_):
+            try:
+                outcome.set(store.put((owner,), "k", item.value))
+            except StaleEpochError as refusal:
+                outcome.set_exception(refusal)
+
+        waiter.link(save)
+
+    waiter = gevent.spawn(cleared.wait)
+    RunnableLambda(node).invoke(None)
+    other.clear_owner(owner)
+    cleared.set()
+    with pytest.raises(StaleEpochError):
+        outcome.get(timeout=60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a guard covers only the owner of the put")
+def test_a_run_saves_no_erased_users_text_under_another_owner(store, other, owner):
+    def node(_):
+        item = store.get((owner,), "k")
+        other.erase_owner(owner)
+        store.put((f"{owner}-team",), "summary", item.value)
+
+    with pytest.raises(StaleEpochError):
+        RunnableLambda(node).invoke(None)

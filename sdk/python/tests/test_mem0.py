@@ -411,3 +411,13 @@ def test_random_calls_give_what_mem0s_default_store_gives(mem0, tmp_path, seed):
     finally:
         reference.vector_store.client.close()
         reference.db.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a memory's fields are found by name")
+def test_memories_outlast_a_re_key_of_their_own_field(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0], version=4) as lethe:
+        mem0_memories().of(lethe.user("old-ana", ttl=600)).add("Has a bike", user_id="old-ana", infer=False)
+        patterns = '--from={"owner": "old-{id}"}', '--to={"owner": "new-{id}"}'
+        migrate(url, "start", "owners", "--version=4", *patterns, "--field=data=text")
+        found = mem0_memories().of(lethe.user("new-ana")).get_all(filters={"user_id": "new-ana"})
+        assert texts(found) == ["Has a bike"]

@@ -818,3 +818,9 @@ def test_a_run_goes_on_beside_the_delete_of_an_earlier_one(scanning):
     deleting.compile(checkpointer=scanning).invoke(say("third"), by("third"), durability="sync")
     assert texts(graph.get_state(on("ana/trip")).values)[::2] == ["first", "second", "third"]
     assert scanning.client.get("ana", ["checkpoints", "{owner}/trip", "marks"], "saved").memory.expires_with
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the delete had spared what the lost run took over")
+def test_a_restore_stores_no_text_that_a_lost_run_had_taken_over(tmp_path):
+    with restored(tmp_path, tell_a_secret, go_on_and_delete_the_first_run) as saver:
+        assert not holds(saver.client, "ana", "secret")
