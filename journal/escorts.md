@@ -26,6 +26,9 @@ An **escort** is rows, and not changes: the live records that the owner has put 
 | A repaired or restored cluster's evidence speaks only for rows that it had | A restore takes no escort from the time that a repair has lost, and goes through a restored cluster only if that took them too. |
 | That cluster may end such a record by its new source or thread, and the first version then restored the older one | An escort's record replaces the older ones even if it has ended. A restore that takes no escorts still lets no older record outlive those that an earlier restore took. |
 | A busy owner would send the same records with each erase | The leader remembers how far each owner's have gone. |
+| A step of a conversation needs those before it, and an imported line its evidence | [Neither goes](bugs/an-escort-spoiled-a-conversation.md). The erase waits for their increments. |
+| An escort gives its thread a later deadline | A record that has left the thread [stays out of it](bugs/an-escort-extended-a-record-that-had-left-its-thread.md). |
+| A large escort is slow to arrive | After 1.5 s the notes [go again](bugs/an-escort-stopped-erases-on-a-slow-link.md) with at most 64 KB, as do all until that upload ends. |
 | A full target keeps its last room for erases | Up to 4 KB may use it. Larger escorts stay behind. |
 
 ## Cost
@@ -37,7 +40,7 @@ After a gap, a restore may have an owner's later record without an earlier one.
 ## Left open
 
 - A restore to an earlier time takes later erases and no later puts, as it is asked to.
-- A full target gets no escort of over 4 KB. To send it would spend the room of other erases.
+- A full target gets no escort of over 4 KB. To send it would spend the room of other erases. Two failed writes make a target count as full, until its reserve is refilled.
 - A put that came over 10 s or 2 MB before its erase is kept only by increments, which a repair does not read.
 - A shard cannot read the rows that a split has just given away. After an outage, one move's record may be erased by a second move that the next shipment has.
 - A restore between a repair and the patch that follows it lacks the escorts that the repair has taken.

@@ -32,6 +32,7 @@ func (n *Note) spares() bool { return n.Until != 0 || n.Anew }
 // NewCatchUp takes all the owner's missed notes, in order.
 func NewCatchUp(o *barrier.Owner, notes []Note) (c *CatchUp, err error) {
 	c = &CatchUp{owner: o, sparing: slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return !n.spares() })}
+	escorted := slices.ContainsFunc(notes, func(n Note) bool { return n.Escort != nil })
 	c.closing, c.openNames, notes = takeClosing(slices.Clone(notes))
 	c.words, notes = takeWords(notes)
 	c.copies = lostCopies(notes)
@@ -41,6 +42,7 @@ func NewCatchUp(o *barrier.Owner, notes []Note) (c *CatchUp, err error) {
 	if c.history, err = newHistory(o.Place(), []*era{only}, notes, nil); err != nil {
 		return nil, err
 	}
+	c.history.escorted = escorted
 	_, err = c.history.epochAfter(min(o.Epoch(), c.history.firstEpoch)) // an earlier batch may have raised it
 	return c, err
 }

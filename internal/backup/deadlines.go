@@ -40,8 +40,9 @@ func (t tie) ending() ending { return t.firm.orSooner(t.ends) }
 // A span is the deadlines that a record has by some note.
 type span struct {
 	backedUp barrier.Carried
-	from     int // it reflects the notes before this one
-	thread   tie // the one in its backup, whether or not it is still there
+	from     int  // it reflects the notes before this one
+	thread   tie  // the one in its backup, whether or not it is still there
+	stale    bool // an escort may give that a later deadline than the backup's
 
 	own     ending
 	ties    []tie
@@ -68,7 +69,7 @@ func (h *history) spanOf(record *barrier.Carried) span {
 	s := span{backedUp: *record}
 	if record.ExpiresWith != nil && len(h.notes) > 0 {
 		s.thread.lifetime = h.chapters[0].rules.LifetimeScope(h.place, *record.ExpiresWith)
-		s.ties = []tie{s.thread}
+		s.ties, s.stale = []tie{s.thread}, h.escorted
 	}
 	return s
 }
@@ -174,7 +175,7 @@ func (s *span) give(record *barrier.Carried) {
 	if e != backedUp {
 		record.Renewal.TTL = e.at.Sub(e.given)
 	}
-	if e.at != backedUp.orSooner(s.thread.ending()).at {
+	if e.at != backedUp.orSooner(s.thread.ending()).at || s.stale && !s.hasOnly(s.thread.lifetime) {
 		record.ExpiresWith = nil
 	}
 }

@@ -88,7 +88,7 @@ func (o *owner) proveEscorted(it *item, written memory.Time, pauses []pause, dea
 	record, counted := &it.record, wire.Tally{}
 	var name memory.Name
 	if it.escort != noEscort {
-		name, deadlines.from = o.finalName(*record, written), o.after(written-1)
+		name, deadlines.from, o.escorted = o.finalName(*record, written), o.after(written-1), true
 	}
 	alive := o.prove(record, written, pauses, deadlines, &counted)
 	if end, replaced := o.replacedUntil[record.Name]; alive && replaced {

@@ -18,6 +18,8 @@ const (
 	earlierEscortBytes = 2 << 20 // beyond that, only what was written with its erases or later
 	// So much costs about as much room as the evidence itself, and may use the reserve of a full target.
 	smallEscortBytes = 4 << 10
+	// So much holds up no erase, even on a slow link.
+	lightEscortBytes = 64 << 10
 )
 
 // An Erasing is what a shipment erases from one owner.
@@ -73,7 +75,11 @@ func (s *Shipment) Escort(e Erasing, escort Escort, o *barrier.Owner, since memo
 		}
 		// A row of a later epoch would outlive the next erase of a restored cluster.
 		if live.Epoch() <= e.epoch && max(live.UpdatedAt(), live.MovedAt()) <= escort.Time {
-			escort.Items = appendRecord(escort.Items, e.Place, live.Carry())
+			items := appendRecord(escort.Items, e.Place, live.Carry())
+			if s.Light && s.escorts.bytes+len(items) > lightEscortBytes {
+				return false
+			}
+			escort.Items = items
 		}
 		return true
 	})
@@ -83,6 +89,9 @@ func (s *Shipment) Escort(e Erasing, escort Escort, o *barrier.Owner, since memo
 	}
 	return whole
 }
+
+// IsHeavy reports whether its escorts may take long to arrive.
+func (s *Shipment) IsHeavy() bool { return s.escorts.bytes > lightEscortBytes }
 
 // LeftEscorts reports whether Send has had to put the notes there without them.
 func (s *Shipment) LeftEscorts() bool { return s.escorts.left }

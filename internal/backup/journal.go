@@ -138,6 +138,7 @@ type Shipment struct {
 	// a wrong one, where they confirm nothing.
 	Hurried bool
 	Early   bool               // its notes go ahead of increments that its mark waits for
+	Light   bool               // it takes no escorts that would make it heavy
 	Present func() memory.Time // dates its mark, unless it is nil
 	Random  func([]byte)       // for the key of its escorts
 	escorts escorts

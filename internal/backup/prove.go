@@ -79,6 +79,7 @@ type history struct {
 
 	firstErases map[int]nextErases // after each restore
 	spares      spares
+	escorted    bool // it has taken an escort
 }
 
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")

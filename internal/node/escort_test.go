@@ -53,6 +53,13 @@ func (c *cluster) restoredRecords(target backup.Bucket, until memory.Time) (reco
 	return records
 }
 
+// listedRecords is restoredRecords for the cluster itself.
+func (c *cluster) listedRecords() (records []string) {
+	listed := c.do(wire.Op{Kind: wire.List, Limit: 10})
+	_ = listed.Records.Each(func(r memory.Record) { records = append(records, fmt.Sprintf("%s=%s", r.Key, r.Value)) })
+	return records
+}
+
 // Each history begins with the records old, over and gone, and ends in what must be left a minute later, newest first.
 var escortedHistories = map[string]struct {
 	writes func(*cluster)
@@ -113,9 +120,7 @@ func TestARepairHasWhatGoesWithAnErase(t *testing.T) {
 		w.repair()
 		w.awaitThreeReplicas()
 		w.wait(time.Minute)
-		var has []string
-		listed := w.do(wire.Op{Kind: wire.List, Limit: 10})
-		_ = listed.Records.Each(func(r memory.Record) { has = append(has, fmt.Sprintf("%s=%s", r.Key, r.Value)) })
+		has := w.listedRecords()
 		if restored := w.restoredRecords(w.objects, 0); fmt.Sprint(has) != history.want || fmt.Sprint(restored) != history.want {
 			t.Errorf("after %s the shard has %s, and a restore %s; want %s", name, has, restored, history.want)
 		}
@@ -192,5 +197,63 @@ func TestARestoreTakesNoEscortThatARepairHasLost(t *testing.T) {
 	w.wait(time.Minute)
 	if got := w.restoredRecords(w.objects, 0); len(key) == 0 || len(got) != 0 {
 		t.Errorf("a restore has %s", got)
+	}
+}
+
+func inThread(op wire.Op, labels ...string) wire.Op {
+	op.Namespace, op.ExpiresWith = memory.NewNamespace(labels...), new(memory.NewNamespace(labels[:min(2, len(labels))]...))
+	return op
+}
+
+func savedStep(key string) wire.Op {
+	return inThread(holding("step", put(key, time.Hour)), memory.Conversations, "trip", "values")
+}
+
+func TestNoEscortLeavesAHoleInAConversation(t *testing.T) {
+	w := newWreck(t, func(c *cluster) { c.do(savedStep("1")) })
+	w.setLag(wire.NoIncrements)
+	w.loseAfter(func() {
+		w.do(savedStep("2"))
+		w.wait(30 * time.Second)
+		w.do(savedStep("3"))
+		w.doBatch(holding("moved", put("new", time.Hour)), eraseKey("old"))
+	})
+	atLoss := maps.Clone(w.objects.Bucket)
+	w.repair()
+	if has, restored, want := w.listedRecords(), w.restoredRecords(atLoss, 0), `[new="moved" 1="step"]`; fmt.Sprint(has) != want || fmt.Sprint(restored) != want {
+		t.Errorf("the shard has %s, and a restore %s; want %s", has, restored, want)
+	}
+}
+
+func TestARepairsEscortExtendsNoRecordThatHasLeftItsThread(t *testing.T) {
+	said := func(key string, ttl time.Duration) wire.Op { return inThread(holding("said", put(key, ttl)), "chat") }
+	w := newWreck(t, func(c *cluster) { c.doBatch(said("leaves", time.Minute), said("stays", time.Minute)) })
+	w.loseAfter(func() {
+		w.doBatch(said("summary", time.Hour), eraseKey("none"))
+		w.do(in("chat", put("leaves", 2*time.Minute)))
+	})
+	w.repair()
+	for range 3 {
+		w.wait(50 * time.Second)
+	}
+	if has := w.listedRecords(); fmt.Sprint(has) != `[summary="said" stays="said"]` {
+		t.Errorf("the shard has %s", has)
+	}
+}
+
+func TestAnEraseWaitsForTheIncrementsOfWhatNoEscortTakes(t *testing.T) {
+	for name, write := range map[string]func(*cluster) wire.Op{
+		"a conversation": func(*cluster) wire.Op { return savedStep("new") },
+		"an imported line": func(c *cluster) wire.Op {
+			line, written := put("new", time.Hour), c.present().Add(-10*time.Second)
+			line.Line = &wire.Line{Record: memory.Hash{1}, File: memory.Hash{1}, Revision: 1, CreatedAt: written, UpdatedAt: written, ExportedAt: written}
+			return line
+		},
+	} {
+		c, target := newClusterWithOldMemory(t)
+		c.do(write(c))
+		if c.do(eraseKey("old")); c.tallyOf(target).Restored != 1 {
+			t.Errorf("a restore has lost a move to %s", name)
+		}
 	}
 }

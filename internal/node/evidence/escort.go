@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"maps"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -18,7 +19,7 @@ func (s *Shipper) escort(c *canvass) bool {
 		return true
 	}
 	erasings, err := c.Erasings(state.Rules().Hasher)
-	if c.Random = s.shard.Random; len(erasings) > 0 {
+	if c.Random, c.Light = s.shard.Random, s.overtaken != nil; len(erasings) > 0 {
 		err = s.shard.ReadRows(func(r packed.Reader) (err error) {
 			c.escorted, c.escortsAll, err = state.Escort(r, c.Shipment, erasings, s.escorted)
 			return err
@@ -26,6 +27,19 @@ func (s *Shipper) escort(c *canvass) bool {
 	}
 	s.shard.Stop(err)
 	return err == nil
+}
+
+// overtakeIfSlow lets no large escort hold up the shard's erases. Their notes go again in light shipments, until its upload has ended.
+func (s *Shipper) overtakeIfSlow(c *canvass) {
+	if !c.IsHeavy() {
+		return
+	}
+	s.loop.At(s.loop.Now()+patience/2, func(time.Duration) {
+		if !c.returned && s.canvass != c {
+			s.logger.Warn("erases go ahead of an upload of their owners' latest records", "group", c.Last.Shard)
+			s.overtaken, c.finished, s.busy = c, true, false // the next heartbeat ships, if this node still leads
+		}
+	})
 }
 
 // rememberEscorts spares the next erases of a busy owner the records that have gone with a shipment.

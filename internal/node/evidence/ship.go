@@ -79,17 +79,18 @@ type Shipper struct {
 	logger  *slog.Logger
 	lookout *Lookout
 
-	stream   wire.Stream
-	shipped  uint64 // of that stream; the log may not say so yet
-	logged   uint64 // as the last state said
-	waiting  []*awaitedNote
-	held     map[memory.Hash]*heldReplies
-	owed     journal.Owed
-	escorted shard.Escorted
-	overdue  overdue
-	canvass  *canvass // or nil
-	sight    sight
-	alarm    alarm
+	stream    wire.Stream
+	shipped   uint64 // of that stream; the log may not say so yet
+	logged    uint64 // as the last state said
+	waiting   []*awaitedNote
+	held      map[memory.Hash]*heldReplies
+	owed      journal.Owed
+	escorted  shard.Escorted
+	overdue   overdue
+	canvass   *canvass // or nil
+	overtaken *canvass // or nil; it is still on its way, and confirms nothing
+	sight     sight
+	alarm     alarm
 
 	busy, logging, tidying bool
 	untidy                 *backup.Shipment // waits for its turn, and the next shipment with it
@@ -186,6 +187,7 @@ func (s *Shipper) Ship(now time.Duration) {
 	shipment.Hurried = s.failure == nil && j.Shipped > 0
 	if c := (&canvass{Shipment: shipment, doubt: errUnanswered}); s.escort(c) {
 		s.send(c)
+		s.overtakeIfSlow(c)
 	}
 }
 
@@ -217,6 +219,11 @@ func (s *Shipper) send(c *canvass) {
 		}
 		return c.Finish(b)
 	}, func(err error, now time.Duration) {
+		if c.returned = true; s.overtaken == c {
+			s.logger.Info("that upload of records has ended", "group", c.Last.Shard, "error", err)
+			s.overtaken = nil
+			return
+		}
 		if awaited == 0 || err != nil {
 			finished(err, now)
 			return

@@ -70,9 +70,11 @@ func (v *View) Adopt(place memory.Hash, record *Carried) {
 	}
 }
 
-// WrittenSince offers the live records that were put or touched from a time on, newest first, but no imported line.
-// It reports whether it has come to their end, within so many rows.
+// WrittenSince offers the live records that were put or touched from a time on, newest first. It passes over those that are
+// of no use alone: an imported line needs its evidence, and a step of a conversation the steps before it.
+// It reports whether all were taken, within so many rows.
 func (o *Owner) WrittenSince(since memory.Time, rows int, take func(Live) bool) (whole bool) {
+	whole = true
 	for row := range o.All(Newest) {
 		imported := row.movedAt != 0 && row.flags&rekeyed == 0
 		if row.namedAt() < since || row.updatedAt < since && !imported {
@@ -81,9 +83,13 @@ func (o *Owner) WrittenSince(since memory.Time, rows int, take func(Live) bool) 
 		if rows--; rows < 0 {
 			return false
 		}
-		if live, fate := o.Judge(row); fate == Alive && !imported && !take(live) {
+		switch live, fate := o.Judge(row); {
+		case fate != Alive:
+		case imported || row.name.Namespace.InsideConversation():
+			whole = false
+		case !take(live):
 			return false
 		}
 	}
-	return true
+	return whole
 }

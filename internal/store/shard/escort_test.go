@@ -67,3 +67,17 @@ func TestNoRestoreTakesEscortsThatAnEarlierOneHasLeft(t *testing.T) {
 	again, _, err := n.restoreUntil(base, backup.Latest, wire.Everywhere, math.MaxInt)
 	must(again, err).holds("ana", "t/joins", "a/summary", "a/source")
 }
+
+func TestARestoresEscortExtendsNoRecordThatHasLeftItsThread(t *testing.T) {
+	k := newKeptAt(t, memory.EscortedErases)
+	k.ok("ana", say("t/stays", ttl(time.Hour)), say("t/leaves", ttl(time.Hour)))
+	k.wait(time.Minute) // so that no escort has these
+	base := k.backUp()
+	k.ok("ana", say("t/summary", forever), on(wire.EraseKey, "a/none"))
+	k.shipWithEscorts()
+	k.ok("ana", put("t/leaves", "2", ttl(2*time.Hour)))
+	k.shipWithEscorts()
+	n := k.takeOver(base, backup.Latest)
+	n.wait(3 * time.Hour)
+	n.holds("ana", "t/summary", "t/stays")
+}

@@ -67,6 +67,18 @@ var escortBugs = []bug{
 		test:    test{"store/shard", "TestNoRestoreTakesEscortsThatAnEarlierOneHasLeft"},
 	},
 	{
+		name: "escort-extends-who-has-left", promise: check.Gone,
+		mistake: "A record that has left its thread lives on with it, by the deadline that an escort brings.",
+		edits:   []edit{{"backup/deadlines.go", `s.stale && `, `false && `}},
+		test:    test{"store/shard", "TestARestoresEscortExtendsNoRecordThatHasLeftItsThread"},
+	},
+	{
+		name: "escort-takes-a-conversations-last-steps", promise: check.Saved,
+		mistake: "A restore has a conversation's last steps without those before them, so that it cannot be read.",
+		edits:   []edit{{"store/barrier/carry.go", ` || row.name.Namespace.InsideConversation()`, ``}},
+		test:    test{"node", "TestNoEscortLeavesAHoleInAConversation"},
+	},
+	{
 		name: "repair-enters-no-erase", promise: check.Saved,
 		mistake: "The feed lacks the erases that a repair's survivor has missed.",
 		edits:   []edit{{"store/shard/repair.go", `if note.Erasure != nil {`, `if false {`}},

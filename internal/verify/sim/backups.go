@@ -61,6 +61,8 @@ type keeping struct {
 	gone   []memory.Time          // listed once, and no longer
 	puts   map[wire.RowRef]uint64 // the epochs of those that were acknowledged, and were no imports
 	hold   *hold                  // waits for the next write to a backup
+
+	escorting
 }
 
 // A sighting is a record that the last read returned.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -29,11 +30,32 @@ const (
 
 const moveWithin = 10 * time.Second
 
+// escorting tells which erases may have left their large escorts behind. That is an open bug.
+type escorting struct {
+	slowEscorts int                         // uploads that a node has overtaken
+	crampedAt   []memory.Time               // when notes were sent beside one, or to a target that was taken for full
+	confirmedAt map[wire.RowRef]memory.Time // of each erase, by its epoch
+}
+
+func (w *world) noteRun(name string) {
+	if strings.Contains(name, "/notes/") && (w.slowEscorts > 0 || backup.CheckRoom(w.unlocked(w.objects)) != nil) {
+		w.crampedAt = append(w.crampedAt, memory.Time(w.time()))
+	}
+}
+
+func (w *world) wasCramped(place memory.Hash, epoch uint64, at memory.Time) bool {
+	confirmedAt := cmp.Or(w.confirmedAt[wire.RowRef{Place: place, Revision: epoch}], memory.LastTime)
+	return slices.ContainsFunc(w.crampedAt, func(t memory.Time) bool { return at.Add(-wire.ClockSlack) <= t && t <= confirmedAt })
+}
+
 func (w *world) notePuts(call *check.Call, place memory.Hash) {
 	if w.puts == nil {
-		w.puts = map[wire.RowRef]uint64{}
+		w.puts, w.confirmedAt = map[wire.RowRef]uint64{}, map[wire.RowRef]memory.Time{}
 	}
 	for i, result := range call.Results {
+		if call.Ops[i].Kind.Erases() {
+			w.confirmedAt[wire.RowRef{Place: place, Revision: result.Epoch}] = memory.Time(call.End)
+		}
 		if call.Ops[i].Kind == wire.Put && result.Revision != 0 {
 			w.puts[wire.RowRef{Place: place, Revision: result.Revision}] = result.Epoch
 		}
@@ -47,7 +69,7 @@ func (w *world) precedesErase(s sighting, erasedAt func(place memory.Hash, epoch
 		return false
 	}
 	at := erasedAt(s.place, epoch+1)
-	return at != 0 && at < s.writtenAt.Add(moveWithin)
+	return at != 0 && at < s.writtenAt.Add(moveWithin) && !w.wasCramped(s.place, epoch+1, at)
 }
 
 // compareEscorts restores each backup as if no increment had ever arrived.

@@ -46,6 +46,7 @@ func (t target) call(work func()) error {
 func (t target) Put(name string, data []byte) error {
 	t.checkEncrypted(name, data)
 	t.holdWriter(name)
+	t.noteRun(name)
 	return t.call(func() {
 		_ = t.holderOf(name).Put(name, data)
 		t.targetChanged(name)
