@@ -48,6 +48,9 @@ func (n *Node) gatherLeaders(now time.Duration) {
 		sample.Requests = n.keeper.Served()
 		sample.Rekeying = slices.ContainsFunc(n.sleep.awake, (*group).rekeys)
 		sample.PeerBusy = slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.moodOf(id, now) == wire.Busy })
+		if n.controlLeader(now) == n.cfg.ID {
+			sample.Controls = len(n.knownMap().Members)
+		}
 		was := n.hosting.Mood() == wire.Inviting
 		if n.hosting.Note(sample); was != (n.hosting.Mood() == wire.Inviting) {
 			n.cfg.Logger.Info("the node has begun or ceased to invite leaders", "invites", !was)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,5 +112,36 @@ func TestAnEraseTellsHowLongItWasHeldBack(t *testing.T) {
 	c.until("it is answered", func() bool { return erased.Settled })
 	if erased.HeldBack < 100*time.Millisecond || erased.HeldBack > c.now-sentAt {
 		t.Errorf("it took %v, and tells of %v", c.now-sentAt, erased.HeldBack)
+	}
+}
+
+func TestTheControlLeaderOfALargeClusterInvitesNoLeaders(t *testing.T) {
+	t.Parallel()
+	c := newCurrentCluster(t, 18, func(cfg *node.Config) {
+		cfg.Shards, cfg.LogEntries, cfg.DigestEvery, cfg.CPU = 18, 0, time.Hour, func() time.Duration { return 0 }
+	})
+	c.wait(5 * time.Second)
+	first := c.members[0]
+	serves := func() (groups []wire.GroupID) {
+		for _, g := range ask[wire.NodeReply](first, wire.NodeFrame, wire.NodeCall{}).Groups {
+			if g.Serving {
+				groups = append(groups, g.Group)
+			}
+		}
+		slices.Sort(groups)
+		return groups
+	}
+	before := serves()
+	if len(before) < 2 || before[0] != wire.ControlGroup {
+		t.Fatalf("the first node serves %v", before)
+	}
+	c.aimAt(before[1])
+	for end := c.now + 5*time.Second; c.now < end; c.wait(node.TickEvery) {
+		for range 24 {
+			first.submit(c.request(get("k")))
+		}
+	}
+	if after := serves(); !slices.Equal(after, before) {
+		t.Errorf("it served %v, and under light load serves %v", before, after)
 	}
 }

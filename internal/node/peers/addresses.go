@@ -24,6 +24,8 @@ const (
 	callOutEvery = 2 * time.Second
 	// hailSilentEvery is shorter, since each new cluster waits for that long (founding.go).
 	hailSilentEvery = 400 * time.Millisecond
+	// Of many silent members, the lowest ids are hailed each time, since a founding needs the first founder. The others take turns.
+	hailedAlways, hailedInTurn = 8, 16
 )
 
 // A detour is a peer's address, where that is not the listed one.
@@ -148,10 +150,19 @@ func (o *Office) hailSilentMembers(now time.Duration) {
 	if o.node.ControlLeader(now) != o.cfg.ID {
 		return
 	}
+	var silent []wire.NodeID
 	for _, member := range o.node.Map().Members {
 		if id := member.ID; id != o.cfg.ID && !o.Hears(id, now) && !slices.Contains(o.node.Neighbours(), id) {
-			o.sendHail(id, now)
+			silent = append(silent, id)
 		}
+	}
+	if most := hailedAlways + hailedInTurn; len(silent) > most {
+		slices.Sort(silent)
+		slices.SortStableFunc(silent[hailedAlways:], func(a, b wire.NodeID) int { return cmp.Compare(o.peer(a).hailedAt, o.peer(b).hailedAt) })
+		silent = silent[:most]
+	}
+	for _, id := range silent {
+		o.sendHail(id, now)
 	}
 }
 

@@ -91,3 +91,40 @@ func TestAHeartbeatTakesItsOwnWayOnlyBesideBulk(t *testing.T) {
 	}
 	beatAfter(1000, 0)
 }
+
+// A controlLeader hears none of its members.
+type controlLeader struct {
+	*end
+	members wire.Map
+	hailed  []wire.NodeID
+}
+
+func (l *controlLeader) Map() *wire.Map                          { return &l.members }
+func (*controlLeader) Neighbours() []wire.NodeID                 { return nil }
+func (*controlLeader) ControlLeader(time.Duration) wire.NodeID   { return 1000 }
+func (l *controlLeader) Send(to wire.NodeID, _ string, _ []byte) { l.hailed = append(l.hailed, to) }
+
+func TestTheControlLeadersHailsDoNotGrowWithALostZone(t *testing.T) {
+	for _, zone := range []wire.NodeID{5, 100, 300} {
+		l, hailedAt := new(controlLeader), map[wire.NodeID]time.Duration{}
+		for id := range zone {
+			l.members.Members = append(l.members.Members, wire.Member{ID: id + 1})
+		}
+		office := peers.NewOffice(peers.Config{ID: 1000, Random: rand.New(rand.NewPCG(1, 0)), Logger: slog.New(slog.DiscardHandler)}, l, l, nil)
+		const lasts = 20 * time.Second
+		for now := time.Second; now < lasts; now += 400 * time.Millisecond {
+			l.hailed = nil
+			if office.Flush(now); len(l.hailed) > 30 || !slices.Contains(l.hailed, 1) {
+				t.Fatalf("of %d silent members it hails %d at once, and the first founder must be one: %v", zone, len(l.hailed), l.hailed)
+			}
+			for _, id := range l.hailed {
+				hailedAt[id] = now
+			}
+		}
+		for id := range zone {
+			if hailedAt[id+1] < lasts/2 {
+				t.Fatalf("member %d of %d was last hailed at %v", id+1, zone, hailedAt[id+1])
+			}
+		}
+	}
+}

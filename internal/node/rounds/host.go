@@ -17,6 +17,8 @@ const (
 	leastRate = 100
 	steadyFor = 2 * time.Second
 	averaged  = 500 * time.Millisecond
+	// The control leader of more nodes than this keeps its cores for a lost zone, which brings it work for each node and process.
+	smallCluster = 16
 
 	// Each invitation that ends puts the next off for longer, so leaders come to rest.
 	firstPause   = 30 * time.Second
@@ -45,6 +47,7 @@ type Sample struct {
 	Well     bool
 	PeerBusy bool
 	Rekeying bool
+	Controls int // so many nodes, as the control group's leader
 }
 
 // Mood is what the node tells its peers.
@@ -65,15 +68,15 @@ func (h *Host) Note(s Sample) {
 	if s.Rekeying {
 		h.rekeyUntil = s.At + steadyFor
 	}
-	limit := h.limit(s.At)
+	limit, fit := h.limit(s.At), s.Well && s.Controls <= smallCluster
 	switch {
 	case h.mood == wire.Inviting:
-		if !s.Well || h.cores > limit {
+		if !fit || h.cores > limit {
 			h.withdraw(s.At)
 		}
 	case h.cores > limit/2: // leading three times as much costs about twice as much
 		h.mood, h.since = wire.Busy, s.At
-	case !s.Well || s.PeerBusy || h.rate < leastRate || s.At < h.pausedUntil:
+	case !fit || s.PeerBusy || h.rate < leastRate || s.At < h.pausedUntil:
 		h.mood, h.since = wire.Content, s.At
 	case s.At-h.since >= steadyFor:
 		h.mood = wire.Inviting

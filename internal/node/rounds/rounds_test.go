@@ -58,6 +58,8 @@ func TestLeadersGatherOnlyUnderLightLoadAndComeToRest(t *testing.T) {
 		"sick":        {rounds.Sample{}, 3000, 0.2, 0.5, 0, wire.Content},
 		"a busy peer": {rounds.Sample{Well: true, PeerBusy: true}, 3000, 0.2, 0.5, 0, wire.Content},
 		"a re-key":    {rounds.Sample{Well: true, Rekeying: true}, 3000, 0.6, 1.2, 1, wire.Inviting},
+		"controls 9":  {rounds.Sample{Well: true, Controls: 9}, 3000, 0.2, 0.5, 1, wire.Inviting},
+		"controls 99": {rounds.Sample{Well: true, Controls: 99}, 3000, 0.2, 0.5, 0, wire.Content},
 		"deceptive":   {well, 3000, 0.3, 1, 5, wire.Content},
 	} {
 		if count, last := invitations(c.sample, c.rate, c.spread, c.gathered); count != c.count || last != c.last {
