@@ -33,6 +33,7 @@ func (s *Server) complete(req *Request, state *shard.State, snapshot packed.Snap
 			}
 		}
 		resp, corrupt := state.Complete(most, from, spend, indexes, req.Filters, &req.Request, outcome)
+		snapshot.Rest() // no lane or room counts what it holds while it waits
 		again := func() {
 			if most > usualReplyBytes {
 				// It waits however long the line is, since a refusal would lose its reads.

@@ -62,6 +62,8 @@ type Reader interface {
 // A Snapshot is an unchanging view of a Store.
 type Snapshot interface {
 	Reader
+	// Rest lets go of the pages that it has read, for a Snapshot that stays open through a wait.
+	Rest()
 	Close() error
 }
 

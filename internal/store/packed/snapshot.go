@@ -93,6 +93,8 @@ func (s *snapshot) Rows(q Query, yield func(Row) bool) { s.ownerAt(q.Place).each
 
 func (s *snapshot) Newest(q Query) (Row, bool) { return s.ownerAt(q.Place).newest(&q, nil) }
 
+func (s *snapshot) Rest() { s.opened = opened{} }
+
 func (s *snapshot) Close() error {
 	s.source.store.retired.unpin(&s.pin)
 	return s.source.end(s.Snapshot.Close())

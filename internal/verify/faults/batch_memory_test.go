@@ -24,9 +24,6 @@ func puts(count, bytes int) (batch []client.Operation) {
 }
 
 func TestBatchesThatReadAndWriteKeepWithinTheMemory(t *testing.T) {
-	if openbug.Reproduces(t, "is past its --memory-mb") {
-		return
-	}
 	batch := slices.Repeat([]client.Operation{client.GetRequest{Key: "large"}}, 7)
 	floodWithBatches(t, append(batch, client.EraseKeyRequest{Key: "other"}))
 }
