@@ -49,6 +49,9 @@ type Request struct {
 	HeldBack *time.Duration
 
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
+	// DropsReplyOver, if set, is the largest frame that its sender takes for a request that writes. A larger one ends
+	// the call with wire.ReplyTooLarge, though its writes have applied.
+	DropsReplyOver int
 
 	// Joined marks the reads of several callers. A node's refusal may be due to just one, so it ends them with ErrGoAlone.
 	Joined bool
@@ -122,6 +125,14 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 		c.end(err)
 	}
 	return c
+}
+
+// DropsReplyOver returns that of the call's Request, or zero.
+func (c *Call) DropsReplyOver() int {
+	if j, data := c.job.(*dataJob); data {
+		return j.DropsReplyOver
+	}
+	return 0
 }
 
 // scans reports whether the operation may have to look at all of an owner's rows.

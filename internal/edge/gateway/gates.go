@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // maxRequests small requests may be under way. Each may have a lean reply without asking.
@@ -26,6 +27,9 @@ type gates struct {
 	requests, replies, embeddings *admit.Gate
 	leanBytes                     int64
 	strandedRoom                  int64 // half of the requests, which leaves each key some
+	// A batch that erases keeps its room while it waits for the backup target. So such batches
+	// get only a part of the gate for replies, and of the Room for large ones.
+	erasingSmall, erasingLarge *ration.Room
 
 	forShards atomic.Int64 // calls that are among the requests, or wait for a silent shard before those
 }
@@ -40,6 +44,8 @@ func newGates(memoryBytes int64) *gates {
 		}),
 		replies:      admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
 		embeddings:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
+		erasingSmall: ration.NewRoom(memoryBytes / 16),
+		erasingLarge: ration.NewRoom(memoryBytes / 32),
 		leanBytes:    min(memoryBytes/8/maxRequests, int64(replySizes[0])),
 		strandedRoom: max(maxRequests, memoryBytes/8/int64(replySizes[0])) / 2,
 	}

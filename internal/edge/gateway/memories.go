@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -172,11 +173,11 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	for i, op := range body.Operations {
 		operations[i] = c.operation(body.Owner, op)
 	}
-	batch, err := c.sendBatch(ctx, body.Owner, operations, c.readPacked, client.Guarded(guardOf(body.Guard)))
+	batch, err := c.sendBatch(ctx, body.Owner, operations, c.readPacked, c.keepToRoom, client.Guarded(guardOf(body.Guard)))
 	if batch.Results != nil {
 		err = nil // a read that has failed says so in its own result
 	}
-	c.wrote = c.wrote || writes && err == nil
+	c.wrote = c.wrote || writes && (err == nil || errors.Is(err, client.ErrReplyTooLarge))
 	if err != nil {
 		return nil, err
 	}

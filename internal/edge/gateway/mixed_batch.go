@@ -10,10 +10,12 @@ import (
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/session"
 )
 
 // A batch that reads and writes cannot be made again with more room, since its writes may change what it
 // has read. So it has room for the largest reply that it could get, or else tries its reads alone first.
+// If its memories have far outgrown that room by the time it runs, its reply is dropped, and it is repeated with more.
 
 // expectWorst reports whether the request is such a batch, and has got that much room.
 func (c *call) expectWorst(body any, records int) (entered bool) {
@@ -21,6 +23,7 @@ func (c *call) expectWorst(body any, records int) (entered bool) {
 	if !ok || records == 0 || !slices.ContainsFunc(batch.Operations, api.Operation.Writes) {
 		return false
 	}
+	c.room.erases = slices.ContainsFunc(batch.Operations, func(op api.Operation) bool { return op.Erase != nil })
 	c.room.ticket, entered = c.gates.replies.EnterIdle(admit.Read, 2*min(int64(records)*memory.MaxValueBytes, maxPageBytes))
 	c.room.worst, c.room.unsized = entered, !entered
 	return entered
@@ -51,6 +54,16 @@ func (c *call) tryReads(ctx context.Context, body *api.Batch) error {
 		return err
 	}
 	return nil
+}
+
+// resultBytes is more than an operation's result takes without its records.
+const resultBytes = 512
+
+// keepToRoom is a batch's option. It allows twice what the trial did, since a repeat loses the reads that its own writes have changed.
+func (c *call) keepToRoom(r *session.Request) {
+	if c.room.unsized && c.room.step+1 < len(replySizes) {
+		r.DropsReplyOver = 2*c.maxReplyBytes() + resultBytes*len(r.Ops)
+	}
 }
 
 // sendBatch waits if a trial has used up the key's rate. Otherwise each repeat would be refused after its own trial.

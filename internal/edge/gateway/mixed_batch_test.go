@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,24 +12,24 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestABatchTakesNoReplyWithoutRoomThoughItsMemoryGrows(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "though it has no room") {
-		return
-	}
 	const rounds, callers = 100, 8
 	const put = `{"owner": "few", "key": "grows %d", "value": {"a": %q}, "ttl_seconds": 3600}`
 	const batch = `{"owner": "few", "operations": [{"get": {"key": "grows %d"}}, ` + shortPut + `]}`
 	g, large := newInner(t), strings.Repeat("x", 100_000)
 	g.take(g.gates.replies, smallGatewayBytes/8)
 	g.take(g.gates.replies, smallGatewayBytes/8)
+	var calls sync.WaitGroup
+	defer calls.Wait() // each round's last calls wait seconds for room
 	for round := 0; round < rounds && !t.Failed(); round++ {
-		var calls sync.WaitGroup
 		var grown atomic.Bool
 		for caller := range callers {
 			calls.Go(func() {
@@ -41,7 +43,7 @@ func TestABatchTakesNoReplyWithoutRoomThoughItsMemoryGrows(t *testing.T) {
 		}
 		err := g.post(api.PathPut, fmt.Sprintf(put, round, large))
 		grown.Store(true)
-		if calls.Wait(); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -70,4 +72,72 @@ func TestABatchThatHasWrittenKeepsItsReadsThoughLargeRepliesHaveNoRoom(t *testin
 	g.replies.Take(smallGatewayBytes, 0, func() {})
 	g.serves(api.PathBatch, swap)
 	g.take(g.gates.replies, g.gates.replies.Limit())
+}
+
+func TestABatchWhoseMemoryHasGrownSinceItsTrialWritesOnceAndGetsItsReads(t *testing.T) {
+	t.Parallel()
+	g, ctx, large := newInner(t), devtest.Context(t), strings.Repeat("x", 900_000)
+	g.serves(api.PathPut, fmt.Sprintf(`{"owner": "few", "key": "grown", "value": %q, "ttl_seconds": 3600}`, large))
+	var body api.Batch
+	if err := api.Decode([]byte(`{"owner": "few", "operations": [{"get": {"key": "grown"}}, {"put": {"key": "new", "value": 1, "ttl_seconds": 3600, "if_revision": 0}}]}`), &body); err != nil {
+		t.Fatal(err)
+	}
+	// A call that has written makes no trial, which stands in for one that came before the growth.
+	c := &call{desk: desks.Get().(*desk), doors: &g.Doors, gates: g.gates, client: g.client, wrote: true}
+	c.room.unsized = true
+	defer c.room.release()
+	sent := 0
+	reply, err := g.inRoom(ctx, httptest.NewRecorder(), c, func() (any, error) {
+		sent++
+		return c.batch(ctx, &body)
+	})
+	if err != nil || sent != 2 || c.room.bytes < len(large) {
+		t.Fatalf("it was sent %d times, has room for %d bytes, and got %v", sent, c.room.bytes, err)
+	}
+	var encoded bytes.Buffer
+	if c.desk.encode(&encoded, reply); !strings.Contains(encoded.String(), large) {
+		t.Errorf("the reply is %.300s", &encoded)
+	}
+}
+
+// A batch that erases may wait for the backup target for as long as its caller does.
+func TestBatchesThatEraseLeaveRoomForOthersLargeReads(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	g.serves(api.PathPut, fmt.Sprintf(`{"owner": "few", "key": "large", "value": %q, "ttl_seconds": 3600}`, strings.Repeat("x", 900_000)))
+	g.fillWithWaitingBatches(1)
+	g.fillWithWaitingBatches(0)
+	g.serves(api.PathGet, `{"owner": "few", "key": "large"}`)
+}
+
+// fillWithWaitingBatches has batches that erase take room for one of replySizes, until they are refused.
+func (g inner) fillWithWaitingBatches(step int) {
+	batch := &api.Batch{Operations: []api.Operation{{List: new(api.List)}, {Erase: new(api.Erase)}}}
+	for i := 0; ; i++ {
+		c := &call{gates: g.gates, demand: demand{deadline: math.MaxInt64, tenant: wire.KeyID(fmt.Sprint(i)), owner: memory.Hash{1}}}
+		if !c.expectWorst(batch, usualLimit) {
+			c.expect(usualLimit)
+		}
+		_, err := g.inRoom(g.t.Context(), httptest.NewRecorder(), c, func() (any, error) {
+			if c.maxReplyBytes() < replySizes[step] {
+				return nil, client.ErrReplyTooLarge
+			}
+			return noContent{}, nil
+		})
+		if err != nil {
+			c.room.release()
+			return
+		}
+	}
+}
+
+func TestTheLargestBatchThatErasesLeavesASmallGatewayRoomForOthers(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "too many large replies") {
+		return
+	}
+	g := newInner(t)
+	g.serves(api.PathPut, fmt.Sprintf(`{"owner": "few", "key": "large", "value": %q, "ttl_seconds": 3600}`, strings.Repeat("x", 900_000)))
+	g.fillWithWaitingBatches(len(replySizes) - 1)
+	g.serves(api.PathGet, `{"owner": "few", "key": "large"}`)
 }

@@ -34,10 +34,12 @@ var errNoRoomForReply = memory.Errorf(memory.Overloaded, "this gateway has too m
 type replyRoom struct {
 	cost    int64 // of the first of replySizes, with its copies
 	ticket  admit.Ticket
-	unsized bool // it also writes, so a node would send a reply of any size
-	worst   bool // it also writes, and its ticket is for the largest reply
-	tried   int  // reads in its latest trial
-	lean    bool // it has no ticket yet, and makes do with a reply as small as most are
+	unsized bool          // it also writes, so a node would send a reply of any size
+	worst   bool          // it also writes, and its ticket is for the largest reply
+	erases  bool          // it is a batch that does
+	part    *ration.Share // of what those may hold
+	tried   int           // reads in its latest trial
+	lean    bool          // it has no ticket yet, and makes do with a reply as small as most are
 
 	step  int // in replySizes
 	bytes int
@@ -52,12 +54,23 @@ func (room *replyRoom) awaitClient() {
 	if room.share != nil || room.bytes == 0 {
 		room.ticket.Leave()
 	}
+	room.part.Release()
 	room.share.Await(httpserver.TransferLimit)
 }
 
 func (room *replyRoom) release() {
 	room.ticket.Leave()
 	room.share.Release()
+	room.part.Release()
+}
+
+// takePart reports whether the call may wait with that much room.
+func (room *replyRoom) takePart(of *ration.Room, size int64) bool {
+	if room.erases {
+		room.part.Release()
+		room.part = of.Take(size, ration.Patience, nil)
+	}
+	return !room.erases || room.part != nil
 }
 
 // expect never waits. It leaves half of the gate to reads that are known to need it.
@@ -91,13 +104,13 @@ func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, ha
 			return reply, err
 		}
 		if room.lean {
-			if room.lean = false; !c.awaitBulk(ctx, g.gates.replies, &room.ticket, room.cost, replyPatience) {
+			if room.lean = false; !room.takePart(g.gates.erasingSmall, room.cost) || !c.awaitBulk(ctx, g.gates.replies, &room.ticket, room.cost, replyPatience) {
 				return nil, errNoRoomForReply
 			}
 			continue
 		}
 		room.ticket.Leave()
-		if room.step++; !g.makeRoom(w, room, replySizes[room.step], ration.Patience) {
+		if room.step++; !room.takePart(g.gates.erasingLarge, int64(replySizes[room.step])) || !g.makeRoom(w, room, replySizes[room.step], ration.Patience) {
 			return nil, errNoRoomForReply
 		}
 	}

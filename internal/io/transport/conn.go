@@ -49,6 +49,7 @@ type conn struct {
 	mailed           bool    // so it is always read, to notice its end before a frame is lost
 	queued           *[]byte // from buffers, or nil
 	pending          map[uint64]func([]byte, error)
+	bounds           map[uint64]int // of the pending calls of a Bounded
 	lastCall         uint64
 	written          uint64              // no call above it has left
 	failure          error               // once it has ended
@@ -57,10 +58,12 @@ type conn struct {
 }
 
 func newConn(company *Company, end context.CancelCauseFunc) *conn {
-	return &conn{
+	c := &conn{
 		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		writing: true, reading: true, pending: map[uint64]func([]byte, error){},
+		writing: true, reading: true, pending: map[uint64]func([]byte, error){}, bounds: map[uint64]int{},
 	}
+	c.replies.unwanted = c.unwanted
+	return c
 }
 
 // send sends a call, or a one-way frame if done is nil. The waiter may be nil.
@@ -69,6 +72,9 @@ func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 	if err := c.queue(frame, done, done != nil && (w == nil || !w.Repeatable)); err != nil {
 		c.mu.Unlock()
 		return err
+	}
+	if w != nil && w.mostBytes > 0 {
+		c.bounds[c.lastCall] = w.mostBytes
 	}
 	write, read, overlaps := !c.writing, !c.reading, len(c.pending) > 1
 	c.writing, c.reading = true, true
@@ -222,6 +228,7 @@ func (c *conn) takeUpTo(last uint64) map[uint64]func([]byte, error) {
 		if call <= last {
 			taken[call] = done
 			delete(c.pending, call)
+			delete(c.bounds, call)
 		}
 	}
 	return taken

@@ -58,6 +58,7 @@ func (c *conn) deliver(call uint64, reply []byte) {
 	c.mu.Lock()
 	done := c.pending[call]
 	delete(c.pending, call)
+	delete(c.bounds, call)
 	c.mu.Unlock()
 	if done != nil {
 		done(reply, nil)
@@ -72,6 +73,10 @@ type replyParser struct {
 	call    uint64
 	missing int // of the frame
 	frame   []byte
+
+	// Unwanted, if set, is asked about each frame that does not arrive whole. Such a frame is delivered empty.
+	unwanted func(call uint64, size int) bool
+	skips    bool
 }
 
 // parse takes the stream's next bytes. The frames are deliver's to keep.
@@ -85,14 +90,17 @@ func (p *replyParser) parse(data []byte, deliver func(call uint64, frame []byte)
 			if p.call, p.missing, err = parseHeader(p.header[:]); err != nil {
 				return err
 			}
+			p.skips = p.missing > len(data) && p.unwanted != nil && p.unwanted(p.call, p.missing)
 		}
 		n := min(p.missing, len(data))
-		// A frame that arrives whole is left to append, which does not clear the memory first.
-		if n < p.missing && cap(p.frame)-len(p.frame) < n {
-			p.frame = slices.Grow(p.frame, min(p.missing, max(len(p.frame), trustedBytes)))
+		if !p.skips {
+			// A frame that arrives whole is left to append, which does not clear the memory first.
+			if n < p.missing && cap(p.frame)-len(p.frame) < n {
+				p.frame = slices.Grow(p.frame, min(p.missing, max(len(p.frame), trustedBytes)))
+			}
+			p.frame = append(p.frame, data[:n]...)
 		}
-		p.frame, data = append(p.frame, data[:n]...), data[n:]
-		if p.missing -= n; p.missing == 0 {
+		if data, p.missing = data[n:], p.missing-n; p.missing == 0 {
 			deliver(p.call, p.frame)
 			p.filled, p.frame = 0, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -198,4 +199,25 @@ func TestAnotherProtocolIsHungUpOn(t *testing.T) {
 		t.Fatalf("got %q", reply)
 	}
 	mustEcho(t, newPool(t), address, []byte("still serving"))
+}
+
+func TestAReplyPastItsBoundIsDroppedAndTheNextArrives(t *testing.T) {
+	_, address := serve(t, echo)
+	pool := newPool(t)
+	for _, size := range []int{1000, 1001, 4 << 20, 999} {
+		done := make(chan result, 1)
+		Bounded{pool, 1000}.Send(address, make([]byte, size), func(reply []byte, err error) { done <- result{reply, err} })
+		r := <-done
+		if dropped := bytes.Contains(r.reply, []byte(errDropped.Message)); r.err != nil || dropped != (size > 1000) || !dropped && len(r.reply) != size {
+			t.Errorf("for %d bytes it got %d: %v", size, len(r.reply), r.err)
+		}
+	}
+	mustEcho(t, pool, address, make([]byte, 4<<20))
+
+	parser := replyParser{unwanted: func(uint64, int) bool { return true }}
+	for part := range slices.Chunk(appendFrame(nil, 1, make([]byte, 4<<20)), 1<<10) {
+		if err := parser.parse(part, func(uint64, []byte) {}); err != nil || parser.frame != nil {
+			t.Fatalf("it keeps %d bytes of an unwanted reply: %v", len(parser.frame), err)
+		}
+	}
 }
