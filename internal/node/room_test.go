@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -82,4 +83,31 @@ func TestASmallTouchPassesWhileABackupHoldsTheGarbage(t *testing.T) {
 	if status := c.call(wire.Call{Verb: wire.GetBackups}).Backups; status.Problem != nil || status.Kept[0].Rows != 51 {
 		t.Errorf("in the end the status is %+v", status)
 	}
+}
+
+// Touches use up their room again whenever a backup has begun.
+func TestABackupEndsOnFullDisksBesideTouches(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "no backup ends") {
+		return
+	}
+	c, hosts := newSlowlyPurgingCluster(t)
+	for i := range 50 {
+		c.do(putOfSize(fmt.Sprint(i), 500<<10))
+	}
+	c.setTarget()
+	leader := hosts[c.awaitLead().id-1]
+	const full = nearlyFull + 12<<20
+	for end := c.now + 3*time.Minute; c.now < end; c.wait(time.Second) {
+		if kept := c.backups(); len(kept) > 0 && kept[0].Complete {
+			return
+		}
+		if len(leader.uploading) > 0 {
+			c.crampFrom(full, full/2, hosts...)
+		}
+		for _, host := range hosts {
+			host.passTime()
+		}
+	}
+	t.Errorf("no backup ends: %s", c.problem())
 }
