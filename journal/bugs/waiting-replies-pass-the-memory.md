@@ -17,6 +17,7 @@ And a batch's short reads had no lane, so all that one turn had applied ran at o
 
 **Cost.** Once the room is full, a reply is read twice, and waits. A batch's may lapse meanwhile, as in any lane, and its repeat then lacks the reads that it has changed.
 
-**Still open.** The replies are bounded, but that third run shows that a small node can still pass its memory. It was not traced.
+**Traced later.** That third run passed the memory all the same. A batch that waited for a lane or for room kept its snapshot, and that kept the pages which it had loaded: 118 MB in one profile.
+It now lets go of them. The busiest of three nodes of 128 MB peaked at 224 MB before, and at 106 after, in one run each.
 
-**Tests.** `TestRepliesThatWaitShareABoundedRoom`. `TestBatchesThatReadAndWriteKeepWithinTheMemory` is expected to fail, and now has 128 MB, so that it does every time.
+**Tests.** `TestRepliesThatWaitShareABoundedRoom`. `TestBatchesThatReadAndWriteKeepWithinTheMemory` has 128 MB, with which it failed every time.
