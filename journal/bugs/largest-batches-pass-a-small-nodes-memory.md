@@ -11,13 +11,15 @@ That is more than the 60 MB of such a node's heap.
 **Tried.** A fixed threshold for `malloc` to map large blocks changed nothing, since the excess is in Go's heap. Dropping the command line's parser gave too little.
 A smaller limit on requests at small nodes would refuse batches that the release saves, and a leader does not know its followers' memory. The fix is to share the bytes between the stages.
 
-**Narrowed.** A large frame now waits for a collection if its copies would pass the limit. A call of over 4 MB that would find no room is refused unread, and three buffers grow in one step.
-These are three nodes' peaks in MB under batches of eight puts of 1 MB, from one run each of 15 s on a busy machine. At 128 MB the live heap alone reached 94.
+**Tried later, and dropped.** First, three buffers grew in one step, and a call of over 4 MB that would find no room was refused unread. Then a large frame also waited for a collection, if 16 copies would pass the limit.
+These are three nodes' peaks in MB under batches of eight puts of 1 MB, in runs of 10 to 15 s on a busy machine. None kept within the limit, and at 128 MB the live heap alone reached 94.
 
-| `--memory-mb` | Without that wait | With it |
-|---|---|---|
-| 128 | 157 to 166 | 154 to 166 |
-| 256 | 278 to 328 | 231 to 264 |
-| 512 | 533 to 563 | 492 to 532 |
+| `--memory-mb` | Before | The first two | With the wait | And a fixed threshold for `malloc` |
+|---|---|---|---|---|
+| 128 | 148 to 176 | 157 to 166 | 154 to 166 | |
+| 256 | | 278 to 328 | 231 to 264 | 262 to 352 |
+| 512 | | 533 to 563 | 492 to 532 | 444 to 505 |
+
+At 512 MB about a third of the live heap was Pebble's, which flushed and compacted blocks of megabytes.
 
 **Test.** `TestTheLargestBatchesKeepWithinASmallNodesMemory` is expected to fail.

@@ -19,7 +19,7 @@ var roundBugs = []bug{
 	{
 		name: "a-busy-host-keeps-its-guests", promise: check.Available,
 		mistake: "Leaders stay gathered however busy their node gets.",
-		edits:   []edit{{"node/rounds/host.go", `!s.Well || h.cores > limit {`, `!s.Well {`}},
+		edits:   []edit{{"node/rounds/host.go", `!fit || h.cores > limit {`, `!fit {`}},
 		test:    test{"node", "TestLeadersGatherOnOneNodeAndSpreadOnceItIsBusy"},
 	},
 }
