@@ -17,6 +17,18 @@ var shareBugs = []bug{
 		test:    test{"io/ration", "TestInACrowdOnlyTheKeysThatHoldMostYield"},
 	},
 	{
+		name: "every-redial-takes-a-handshake", promise: check.Available,
+		mistake: "A key that has filled a gateway is let in again and again.",
+		edits:   []edit{{"io/ration/redials.go", `o.paidUntil > now+time.Second`, `false`}},
+		test:    test{"io/ration", "TestAKeyThatDialsAgainAndAgainGetsFewHandshakesAndKeepsOutNoOther"},
+	},
+	{
+		name: "the-first-founder-waits-for-its-hail", promise: check.Available,
+		mistake: "Among many silent members, an emptied first founder may miss its hail, and found a second cluster.",
+		edits:   []edit{{"node/peers/addresses.go", `silent[hailedAlways:]`, `silent`}},
+		test:    test{"node/peers", "TestTheControlLeadersHailsDoNotGrowWithALostZone"},
+	},
+	{
 		name: "laggard-is-kept", promise: check.Available,
 		mistake: "A replica that stays behind is never replaced.",
 		edits:   []edit{{"control/placement/placement.go", `p.replaceLaggard(g)`, ``}},
