@@ -18,6 +18,6 @@ A socket's shedding spares owners who send under half of the average.
 **Not chosen.** Letting every such owner pass the key's share takes the room from other keys. Keeping a part of that share free refuses a quiet batch as large as the noisy ones sooner than before.
 
 **Cost.** On a busy node each of several owners has up to one request fewer in hand. A shard may hold a ninth more of what it left free.
-Once one batch of each owner fills the share, a further owner's that is too large for the reserve is refused like theirs. It is then no quieter than they are.
+Once one batch of each owner fills the share, a further owner's that is too large for the reserve is refused like theirs. It is then no quieter than they are. `TestOneBatchOfEachOwnerLeavesRoomForAnotherOwners` shows that, and is expected to fail.
 
 **Tests.** `TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne`, `TestNoOrderOfAFewOwnersBatchesUsesUpTheirKeysShare` and `TestTheReserveIsBoundedAndTakesNothingFromOtherKeys`.

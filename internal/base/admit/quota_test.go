@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -110,6 +111,19 @@ func TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne(t *testing.T) {
 	}
 	if refusal := q.Take(&admit.Claim{Class: admit.Bulk, Owner: "quiet", Cost: 1 << 10}); refusal != nil {
 		t.Errorf("the quiet owner is refused: %+v", refusal)
+	}
+}
+
+func TestOneBatchOfEachOwnerLeavesRoomForAnotherOwners(t *testing.T) {
+	if openbug.Reproduces(t, "is refused while") {
+		return
+	}
+	const limit = 6 << 20
+	q := admit.NewQuota(limit, 8)
+	for i := range 8 {
+		if refusal := q.Take(&admit.Claim{Class: admit.Bulk, Owner: fmt.Sprint(i), Cost: 512 << 10}); refusal != nil {
+			t.Fatalf("owner %d is refused while %d of %d bytes are held: %+v", i, q.Held(), limit, refusal)
+		}
 	}
 }
 
