@@ -288,7 +288,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		if _, retired := m.history.RetiredNamespace(name.Owner, op.Prefix, version); retired && op.Offset > 0 && !m.asVersion2 && len(all) == 0 {
 			return res, memory.NameRetired
 		}
-		res.Records = page(all, op)
+		res.Records, res.More = page(all, op), len(all) >= op.Offset+op.Limit // each full page has a cursor
 		return res, ""
 	}
 	for i := range res.Records {

@@ -132,6 +132,8 @@ func (w *world) turnPage() {
 	case code == memory.NameRetired && (owner != rekey.Live || retired || k.op.Cursor != nil && k.names != w.history):
 		w.seen["walk retired"] += min(1, len(k.op.Cursor))
 		w.walker = nil
+	case code == memory.Conflict && k.op.Cursor != nil && k.names.Root(k.owner) != w.history.Root(k.owner): // the name is another's now
+		w.walker = nil
 	case code != "" || owner != rekey.Live || retired && !k.retired:
 		w.Fatalf("a page of %+v got %v, after %s", k.op, resp.Err, wire.JSON(w.renames))
 	default:
