@@ -199,6 +199,9 @@ func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, re
 		if s, ok := g.machine.(*shardGroup); ok && (!s.state.Founded() || n.vetting.holdsCalls.Load()) {
 			group.Serving = false
 		}
+		if r.Votes(n.cfg.ID) {
+			group.Last, group.Logged = r.Log().Last(), r.Logged()
+		}
 		group.Repair = g.repairState()
 		group.Behind = !r.KeepsUp(now) || n.succession.unlooked.Load()
 		group.Sidelined = r.Sidelined()

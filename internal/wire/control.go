@@ -267,5 +267,9 @@ type GroupState struct {
 	Snapshots uint64   `json:"snapshots,omitempty"`   // installed since the process started
 	Digests   uint64   `json:"digests,omitempty"`     // state hashes that a peer's has matched, since then
 
+	// A voter tells where its log ends, and any roster in there that it does not know to be committed.
+	Last   LogPosition `json:"last,omitzero"`
+	Logged *Roster     `json:"logged,omitempty"`
+
 	Repair *RepairState `json:"repair,omitempty"`
 }

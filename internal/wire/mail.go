@@ -207,7 +207,10 @@ func (s *Support) Code(c *codec.Coder) {
 }
 
 // A LogPosition identifies a Raft entry.
-type LogPosition struct{ Term, Index uint64 }
+type LogPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
 
 // Behind reports whether a log that ends at p loses an election to one that ends at q.
 func (p LogPosition) Behind(q LogPosition) bool {

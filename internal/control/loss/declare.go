@@ -54,7 +54,7 @@ func Survey(nodes []wire.Member, id wire.NodeID, ask Ask) (*Declaration, error) 
 		return d, nil // to withdraw an unfinished declaration
 	}
 	d.dropReturned(answers)
-	refusal := cmp.Or(d.check(), d.checkVoters(answers), d.checkSilence(answers))
+	refusal := cmp.Or(d.check(), d.checkVoters(answers), d.checkSilence(answers), d.checkUnseenLogs())
 	if refusal == nil && !allKeepLists(answers) && !d.decided() {
 		refusal = d.checkWithoutLists()
 	}

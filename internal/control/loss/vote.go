@@ -19,7 +19,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -65,29 +64,4 @@ func electors(cluster *wire.Map) map[wire.NodeID]bool {
 		}
 	}
 	return all
-}
-
-// Check refuses to lose a node if one of its groups could never have a majority
-// again, without it and the others. It goes by the newest roster of each group
-// that the map or any replica has.
-func Check(id wire.NodeID, others []wire.NodeID, cluster *wire.Map, replicas []wire.GroupState) *memory.Error {
-	rosters := map[wire.GroupID]wire.Roster{}
-	for group := range cluster.Groups {
-		rosters[group.ID] = group.Roster()
-	}
-	for _, replica := range replicas {
-		if replica.Roster.Version >= rosters[replica.Group].Version {
-			rosters[replica.Group] = replica.Roster
-		}
-	}
-	for _, group := range slices.Sorted(maps.Keys(rosters)) {
-		roster := rosters[group]
-		voters := roster.Voters
-		gone := slices.DeleteFunc(slices.Clone(voters), func(v wire.NodeID) bool { return v != id && !slices.Contains(others, v) })
-		if roster.Votes(id) && !roster.HasQuorum(wire.Besides(gone)) {
-			return memory.Errorf(memory.Conflict, "group %d could never have a majority again: of its voters %v, nodes %v would be lost, "+
-				"counting any whose declaration is unfinished; start node %d instead, or run `lethe repair` with all those nodes", group, voters, gone, id)
-		}
-	}
-	return nil
 }

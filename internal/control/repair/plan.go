@@ -145,13 +145,12 @@ func (p *Plan) checkLost() error {
 
 // checkControl refuses a control group that cannot give the order. The target has no evidence for its state.
 func (p *Plan) checkControl() error {
-	roster := p.roster(p.cluster.ControlGroup())
+	roster, _ := p.rosters(p.cluster.ControlGroup())
 	voters := roster.Voters
 	lost := slices.DeleteFunc(roster.Members(), func(id wire.NodeID) bool { return !p.isLost(id) })
 	spared := len(lost) == 1 && roster.CanSpare()
 	unable := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool {
-		r := replica(p.accounts[id], wire.ControlGroup)
-		waitsInVain := r != nil && !spared && slices.ContainsFunc(r.WaitsFor, p.isLost)
+		waitsInVain := !spared && p.waitsForLost(id, wire.ControlGroup)
 		return !p.isLost(id) && !waitsInVain
 	})
 	if roster.HasQuorum(wire.Besides(unable)) {
@@ -176,21 +175,29 @@ func replica(account *wire.NodeReply, group wire.GroupID) *wire.GroupState {
 	return nil
 }
 
-// roster returns the newest that the map or any surviving replica has.
-func (p *Plan) roster(group *wire.Shard) wire.Roster {
-	newest := group.Roster()
+// rosters goes by the map and the surviving replicas.
+func (p *Plan) rosters(group *wire.Shard) (committed, next wire.Roster) {
+	var held []wire.GroupState
 	for _, id := range group.Holders() {
-		if r := replica(p.accounts[id], group.ID); r != nil && r.Roster.Version > newest.Version {
-			newest = r.Roster
+		if r := replica(p.accounts[id], group.ID); r != nil {
+			held = append(held, *r)
 		}
 	}
-	return newest
+	return loss.Rosters(group.Roster(), held)
+}
+
+// waitsForLost reports whether a node's replica has rebooted, and waits for a lost one.
+func (p *Plan) waitsForLost(id wire.NodeID, group wire.GroupID) bool {
+	r := replica(p.accounts[id], group)
+	return r != nil && slices.ContainsFunc(r.WaitsFor, p.isLost)
 }
 
 func (p *Plan) isBroken(shard *wire.Shard) bool {
-	roster := p.roster(shard)
+	roster, next := p.rosters(shard)
 	if shard.UnderRepair() {
 		roster = wire.Roster{Voters: shard.Move.Voters}
+	} else if !roster.HasQuorum(func(id wire.NodeID) bool { return p.survives(id) && !p.waitsForLost(id, shard.ID) }) && !next.HasQuorum(p.survives) {
+		return true // once they have rejoined, they commit the next roster. Voters that need not wait may yet replace it.
 	}
 	if len(roster.Voters) > 1 {
 		return !roster.HasQuorum(p.survives)
@@ -207,7 +214,7 @@ func (p *Plan) isBroken(shard *wire.Shard) bool {
 func (p *Plan) checkUnnamed() error {
 	for i := range p.cluster.Shards {
 		shard := &p.cluster.Shards[i]
-		roster := p.roster(shard)
+		roster, _ := p.rosters(shard)
 		silent := slices.DeleteFunc(slices.Clone(roster.Voters), func(id wire.NodeID) bool { return p.accounts[id] != nil })
 		if !roster.HasQuorum(wire.Besides(silent)) {
 			return memory.Errorf(memory.Unavailable, "shard %d has no majority, as nodes %v do not answer; start them, or name all whose disks are gone", shard.ID, silent)

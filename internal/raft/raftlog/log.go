@@ -59,6 +59,7 @@ type Log struct {
 	group   wire.GroupID
 	slots   []slot
 	applied uint64
+	change  *raftpb.Entry // the latest of a roster that was logged
 
 	scratch []byte
 }
@@ -130,6 +131,17 @@ func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
 func (l *Log) push(entry *raftpb.Entry) {
 	end := l.end(l.base.Index+uint64(len(l.slots))) + len(entry.GetData())
 	l.slots = append(l.slots, slot{term: entry.GetTerm(), end: end})
+	if entry.GetType() == raftpb.EntryConfChange {
+		l.change = proto.CloneOf(entry)
+	}
+}
+
+// UnappliedChange returns the latest entry that changes the roster, or nil if that has been applied or replaced.
+func (l *Log) UnappliedChange() *raftpb.Entry {
+	if index := l.change.GetIndex(); index <= l.applied || l.Position(index).Term != l.change.GetTerm() {
+		return nil
+	}
+	return l.change
 }
 
 func (l *Log) end(index uint64) int {

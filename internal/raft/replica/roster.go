@@ -90,6 +90,16 @@ func readChange(entry *raftpb.Entry) (change wire.RosterChange, plain *raftpb.En
 	return change, &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: wrapper.GetContext()}, err
 }
 
+// Logged returns the roster that the log leads on to, if that is not known to be committed.
+func (r *Replica) Logged() *wire.Roster {
+	if entry := r.log.UnappliedChange(); entry != nil {
+		if change, _, err := readChange(entry); err == nil && change.To.Version > r.Version {
+			return &change.To
+		}
+	}
+	return nil
+}
+
 // adoptPremises runs before entries are written. A replica with a roster entry in
 // its log must know the roster before it, also after a crash: a candidate that is
 // two rosters behind could find a majority that meets none of the leader's.

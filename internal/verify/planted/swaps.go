@@ -92,4 +92,22 @@ var swapBugs = []bug{
 		edits:   []edit{{"raft/replica/sleep.go", `!r.AtRest()`, `r.Learner != 0`}},
 		test:    test{"raft/replica", "TestNoReplicaSleepsAmidASwap"},
 	},
+	{
+		name: "loss-ignores-a-logged-swap", promise: check.Available,
+		mistake: "A node is declared lost that a swap needs, which the survivors have logged and will commit.",
+		edits:   []edit{{"control/loss/majorities.go", `best.Logged.Version > committed.Version`, `best.Logged.Version == 0`}},
+		test:    test{"node", "TestADeclarationSparesTheVotersOfASwapThatIsOnlyLogged"},
+	},
+	{
+		name: "loss-ignores-a-silent-voters-log", promise: check.Available,
+		mistake: "A node is declared lost that a swap needs, which a silent voter may have logged.",
+		edits:   []edit{{"control/loss/majorities.go", `d.decided() || group.Move == nil`, `!d.decided() || group.Move == nil`}},
+		test:    test{"control/loss", "TestADeclarationWaitsForASilentVoterThatMayHaveLoggedASwap"},
+	},
+	{
+		name: "repair-ignores-a-logged-swap", promise: check.Available,
+		mistake: "A repair is refused as needless for a shard whose lost nodes may not be declared either.",
+		edits:   []edit{{"control/repair/plan.go", `!next.HasQuorum(p.survives)`, `!next.HasQuorum(wire.Besides(nil))`}},
+		test:    test{"node", "TestAShardThatLosesEitherSideOfASwapIsRepaired"},
+	},
 }
