@@ -480,3 +480,29 @@ At half the size (`-owners 6500 -shard-mb 40`) no call failed in either of two r
 | Erase p99, ms: at worst in the re-key | 3,156 | 188 | 56 |
 | In the rollout | 548 | 70 | 252 |
 | Bytes written for a moved row, on three replicas | 12,000 to 13,000 | 2,600 to 2,700 | 2,400 |
+
+## The spiral, at store version 5
+
+These stood in the manual until store version 8. So did this: a node's metrics took 1.1 to 1.2% of its CPU, in three profiles under `lethe bench --owners 200 --rate 3000`.
+
+### One replica that falls behind
+
+`.ci/spiral` loads 3.8 million records into six nodes, of which one has half a core and stands still for 15 s. Under 20,000 calls a second it then cuts a second node off, and slows a third one's disk.
+In three runs at commit `f5ff3f32`, each on ten EPYC cores, no call failed and no snapshot was needed. The longest call in the cut took 1.7 to 2.1 s, and put p99 beside the slow disk was 0.52 to 0.60 s.
+[The journal](stuck-shards.md#the-spiral) has earlier runs that failed.
+
+### A re-key beside a steady load
+
+`.ci/spiral change` re-keys every record of that cluster and rolls it back, beside 10,000 checked erases and a hundred timed ones a second. It then restarts each node while the processes roll.
+The six nodes share seven cores, and each column is one run at commit `f5ff3f32`. No call failed, but the test misses its goals of speed: 100,000 rows checked and 5,000 moved or restored a second, erases within 200 ms, and reads within 1.5 times calm.
+
+| | 0.9 million rows | 3.8 million |
+|---|---|---|
+| Rows checked a second on each node | 37,700 | 34,900 |
+| Rows moved, at a pace of 15,000 and at `max` | 4,600; 3,700 | 4,900; 5,200 |
+| Rows restored, at `max` | 1,800 | 4,100 |
+| Read p99 in ms, in calm and at worst in the re-key | 28; 41 | 22; 15 |
+| Erase p99 in ms, at worst in the re-key and in the rollout | 188; 70 | 56; 252 |
+| Bytes written for a moved row, on three replicas | 2,600 to 2,700 | 2,400 |
+
+In `compare --shape concurrent --case change`, the turns keep 75% of their quiet turns per CPU-second at the default pace. At `--rekey-rate 15000` they keep 37 to 58%, and read p99 rises from 1.1–2.4 to 3.9–4.5 ms.

@@ -21,7 +21,7 @@ One that holds is in the manual again. One that does not is a bug, with a row in
 | Replicas are compared hourly | **Bug** above 7 GB | `TestALargeStoreIsComparedAsOftenAsAskedFor` |
 | A node that stays away is replaced after 5 minutes | **Bug** for a lost zone | `TestTheShardsOfALostZoneGetTheirThirdCopyAsThoseOfALostNodeDo` |
 | During a re-key, a key that a list shows works as its bound | Holds | `TestABoundIsServedDuringAReKeyUnlessItsLayoutIsInDoubt` |
-| A prune works at every floor that is served | Holds, since floor 6 is not | `test_a_restore_repeats_deletes_but_no_prune` |
+| A prune works at every floor that is served | Holds, since floor 6 is not | `test_a_prune_does_not_prolong_a_thread`, like every test of prunes |
 | A put after one's own delete starts the item afresh | **Bug** beside another's erase of derived items | `TestARunStartsAnItemAfreshBesideAnEraseThatDoesNotConcernIt` |
 | A run's guard refuses no other put | The same bug. The bounds of 8,192 deletes and 32,000 erases stay as limits on a request's work. | The same; `TestAGuardLooksThroughABoundedNumberOfOthersErases` |
 | The gateway halves a batch of texts, and lets a model load | Holds | `TestWhatIsTooMuchIsHalved`, `TestAModelLoadsThoughItsCallersGiveUp` |

@@ -46,7 +46,7 @@ The changes on this page were not measured apart from each other on real nodes. 
 
 ## The spiral
 
-[The figures](../docs/scale.md#one-replica-that-falls-behind) are from a quiet machine. Two runs with all the rules failed, and neither was repeated until it passed:
+[The figures](earlier-figures.md#one-replica-that-falls-behind) are from a quiet machine. Two runs with all the rules failed, and neither was repeated until it passed:
 
 | Run | Failed | What is known |
 |---|---|---|

@@ -12,4 +12,4 @@
 
 **No bug.** The same tester saw an expired line end a memory that was touched here later. That line's content was put after the memory's, and so replaces it, as it would have a moment before its deadline.
 
-**Test.** `TestALineThatOnlyMovesADeadlineKeepsTheOrderOfLists`. For floor 5, `test_at_floor_5_a_later_import_keeps_a_threads_order` is expected to fail.
+**Test.** `TestALineThatOnlyMovesADeadlineKeepsTheOrderOfLists`. Floor 5 is no longer served, and `test_after_version_5_a_later_import_keeps_a_threads_order` covers a cluster that began there.

@@ -14,6 +14,6 @@ An unchanged object keeps the bytes that it was loaded from. A message that is j
 
 **Cost.** A search for 16 digits in each item of JSON that is loaded. A number from elsewhere that rounds like one of Python's is saved as that one; JavaScript cannot tell them apart.
 
-**Still open.** With two ids that round alike, JavaScript still claims a step that it cannot save.
+**Still open.** With two ids that round alike, JavaScript still claims a step that it cannot save. `Python takes the answer that JavaScript could not save` is expected to fail.
 
 **Tests:** those on integers in `saver-with-python.test.js`, and `so does a subgraph that has ended beside a node that waits`.

@@ -13,6 +13,6 @@ The first three have one root: each call site chose what was guarded, and the de
 
 **Cost.** A Python run now fails if another deletes a thread that it has only listed or read, as in JavaScript. Each thread that it lists costs one more request if the owner has had an erase.
 
-**Still open.** A guard's epoch is that of its run's first read. No request gives an owner's epoch at an earlier time, so a thread's delete between the run's start and that read is missed. A time in the guard would need two clocks that agree to a few milliseconds. It is a [known issue](../../docs/known-issues.md).
+**What was left,** a thread's delete between a run's start and its first read, is [fixed but for a worker's clock](a-handed-guard-missed-an-early-delete.md).
 
 **Tests:** `test_threads_of_a_run.py` and `threads-of-a-run.test.js`.

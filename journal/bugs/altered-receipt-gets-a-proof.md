@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestProofsOutliveTheirCluster` in `cmd/lethe`.
+
+**Open** after a restore: `test_an_altered_receipt_gets_no_proof_after_a_restore` is expected to fail.

@@ -10,4 +10,4 @@
 
 **What is left for a later store version.** An exact count, which callers over HTTP would get too, needs a number for each field in the shards' stored progress and in their reports.
 
-**Test.** `TestADryRunNamesAFieldThatNoMemoryHas` in `cmd/lethe`.
+**Test.** `TestADryRunNamesAFieldThatNoMemoryHas` in `cmd/lethe`. `test_a_dry_run_over_http_names_a_field_that_no_memory_has` is expected to fail.

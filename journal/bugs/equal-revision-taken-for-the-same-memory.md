@@ -17,9 +17,9 @@ A renewal that misses a record asks whether it was replaced or erased, and other
 
 **What was rejected.** To read again whenever a deadline has moved would starve a reader beside a busy thread. To read again whenever a renewal misses a record would starve one beside a writer.
 
-**Left for the next store version.** A cursor names no owner, and older gateways could not read one that did. A plain HTTP caller must compare the pages' `owner_id`.
+**Fixed later.** A cursor [names its owner](cursor-leads-into-another-owner.md).
 
-**Still open.** A node of the release sends no deadlines beside its ranking, and its gateway reads none. To scan again would take as long, and so never end. `TestASlowPageOfAReleasedNodeShowsNoDeadlineOfAPutThatItLacks` is expected to fail.
+**Gone with that release,** which this build does not run beside: its nodes sent no deadlines beside their ranking.
 
 **Cost.** A slow search looks up its hits once more. A renewal that meets a write of its record takes one more lookup.
 

@@ -1,6 +1,6 @@
 # A leaked node certificate stays good, and any key has two powers too many
 
-**Open.**
+**The first two are fixed** in store version 7, by [the certificate floor](../certificates.md), and by confined keys that get no shard map. **Open:** any key's lease holds up a raise.
 
 **Found by** a developer, from a known limit.
 
@@ -8,6 +8,6 @@
 
 **Cause.** There is no list of revoked certificates. A Go client finds its shards by itself and keeps its own lease, with whatever key it has.
 
-**Not tried.** Each needs a feature: revocation, and a kind of key that works only through gateways.
+**At first,** no fix was tried. Each needed a feature: revocation, and a kind of key that works only through gateways.
 
-**Test.** `TestAReplacedNodeCertificateOpensNothing`, `TestAConfinedKeyDoesNotGetTheKeyOfTheHashes` and `TestAConfinedKeysLeaseHoldsUpNoFloor`, marked as expected to fail.
+**Tests.** `TestAReplacedNodeCertificateOpensNothing` and `TestAConfinedKeyDoesNotGetTheKeyOfTheHashes`. `TestAConfinedKeysLeaseHoldsUpNoFloor` is expected to fail.

@@ -12,6 +12,6 @@
 
 **Cost.** One to four small puts in the batch of each add. Memories now show as derived, and an add saves its messages five to a batch.
 
-**What cannot be fixed.** A memory that a released package has saved has no anchors, and once it has expired nothing says whose it was.
+**What cannot be fixed.** A memory that a released package has saved has no anchors, and once it has expired nothing says whose it was. `test_a_delete_by_keys_takes_what_was_derived_from_an_expired_unmarked_memory` is expected to fail.
 
 **Test.** `test_a_delete_by_keys_takes_what_was_derived_from_an_expired_memory`.

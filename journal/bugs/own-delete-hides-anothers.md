@@ -16,4 +16,4 @@ Then it judged overlapping deletes by the one whose reply came first. A tester o
 
 It stayed open below floor 6, where no read tells of an erase. No binary of today serves there.
 
-**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`, `test_a_runs_own_delete_does_not_hide_one_just_before_it`, `test_a_runs_second_delete_does_not_hide_anothers`, `test_two_deletes_of_one_run_may_overlap`, `test_overlapping_deletes_fail_a_run_only_with_anothers_between`, `TestAGetTellsOfTheEraseBeforeAnother`. `test_at_floor_5_a_runs_own_delete_does_not_hide_anothers` is expected to fail.
+**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`, `test_a_runs_own_delete_does_not_hide_one_just_before_it`, `test_a_runs_second_delete_does_not_hide_anothers`, `test_two_deletes_of_one_run_may_overlap`, `test_overlapping_deletes_fail_a_run_only_with_anothers_between`, `TestAGetTellsOfTheEraseBeforeAnother`. What was left at floor 5 has gone with that floor.

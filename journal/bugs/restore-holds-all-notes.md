@@ -6,7 +6,7 @@
 
 **Cost.** A million notes take about nine readings. One owner's notes are still held together.
 
-**Measured** once each, on a real node of 256 MB with a million erases. Over 1,000 owners it peaked at 158 MiB. With one owner it peaked at 1,683 MiB, since the loader made four copies of that owner's notes. Without those it peaks at 267 MiB, which is still open.
+**Measured** once each, on a real node of 256 MB with a million erases. Over 1,000 owners it peaked at 158 MiB. With one owner it peaked at 1,683 MiB, since the loader made four copies of that owner's notes. Without those it peaked at 267 MiB.
 
 **Option not taken.** Sorting them on disk would read once, but the core has no files, and each would be one more place for a purge to reach.
 
@@ -14,4 +14,4 @@ Another way was designed and not built: read a crowded owner's erases again for 
 
 **Tests.** `TestARestoreTakesALongJournalInParts`, `TestARestoreLoadsTheSameHoweverFewNotesItHolds` and `TestASheafKeepsWithinItsLimit`. The simulator restores with 8 notes at a time.
 
-**Open** for one owner's erases. `TestASheafKeepsWithinItsLimitForOneOwner` is expected to fail.
+**Fixed** for one owner's erases too, in store version 7: [a million take 81 MB](../increments.md). `TestASheafKeepsWithinItsLimitForOneOwner` shows it.

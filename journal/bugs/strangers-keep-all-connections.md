@@ -9,7 +9,7 @@ get no second of grace, since they could otherwise keep it by connecting anew. M
 
 **Not chosen.** A count by address would refuse everybody behind one proxy. To close after each refusal would not stop those who connect anew.
 
-**Still open** for a caller who has a key, since connections are not counted by key. No fix was tried. `TestOneKeysConnectionsKeepOutNoOtherKey` is expected to fail.
+**Fixed** for a caller who has a key too, in store version 7, which [counts connections by key](../fair-shares.md). `TestOneKeysConnectionsKeepOutNoOtherKey` shows it.
 
 **Test.** `TestCallersWithoutAKeyKeepOutNoneWhoHasOne`, for a gateway and a node.
 

@@ -178,3 +178,24 @@ def test_a_dry_run_over_http_names_a_field_that_no_memory_has() -> None:
     c.admin("migrations/start", **start, fields={"txet": "content"}, dry_run=True)
     counted = until(lambda: (shown := c.admin("migrations/get", name="m"))["state"] == "counted" and shown)
     promise("txet" in json.dumps({**counted, "fields": None}), "the reply is that of a field that is spelt rightly")
+
+
+@open_bug
+def test_a_lone_nodes_original_serves_nothing_after_its_copy_has_gone_on(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.put("ana", "note")
+    c.cli("backup", target)
+    c.stop()
+    original, its_witnesses = c.folder(1).rename("original"), c.witnesses
+    shutil.copytree(original, c.folder(1))  # as on another machine
+    c.lose_witnesses()
+    c.start()
+    c.erase("ana")
+    c.stop()
+    shutil.rmtree(c.folder(1))
+    original.rename(c.folder(1))
+    c.witnesses = its_witnesses
+    target.rename("away")
+    c.start(wait=False)
+    read = {"owner": "ana", "key": "note"}
+    promise(not within(90, lambda: c.attempt("/v1/memories/get", read).body.get("memory")), "the erased note is back")

@@ -6,6 +6,18 @@
 // and notes what it saw. Each owner is judged by one crew, which is sent all
 // that anyone saw of it, and which alone loads and erases its records.
 //
+// # The acts
+//
+//   - steady: The load runs for --hold.
+//   - faults: The director makes the --fault-file, and the load runs until you delete it.
+//   - rate=N: All processes start again, at N turns a second in all.
+//   - roll: All processes but one restart at the next version. That one is paused, the floor rises, and it
+//     wakes and must be refused.
+//   - restart: All processes stop at once, and start again.
+//   - rekey: One record in 24 (--rekey-one-in) is renamed, a tenth of the fleet uses the new names, and it is
+//     rolled back. The erases overlap both directions.
+//   - saturate: Each process keeps eight calls under way, for --hold.
+//
 // # How answers are checked
 //
 // At the end, each crew reads all its owners' records back. These are violations of the five promises:

@@ -421,3 +421,12 @@ def test_memories_outlast_a_re_key_of_their_own_field(tmp_path):
         migrate(url, "start", "owners", "--version=4", *patterns, "--field=data=text")
         found = mem0_memories().of(lethe.user("new-ana")).get_all(filters={"user_id": "new-ana"})
         assert texts(found) == ["Has a bike"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no anchors, and nothing says whose it was")
+def test_a_delete_by_keys_takes_what_was_derived_from_an_expired_unmarked_memory(mem0, other, owner):
+    mem0(user_id="bo").add("Hello", user_id="bo", infer=False)
+    save_as_released(other, owner, "ana", "bike")
+    derive_from_an_expired(other, owner, {"results": [{"id": "bike"}]})
+    mem0(user_id="ana").delete_all("ana")
+    assert not other.get(owner, ["profile"], "health")

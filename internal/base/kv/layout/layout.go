@@ -1,10 +1,32 @@
 // Package layout is the one place that knows the bytes of a stored key. Others
 // ask it for keys and spans, and hand it the keys of a scan to be taken apart.
-// docs/internals/storage.md has the same table in prose.
 //
 // Numbers are big-endian, so keys sort as their parts compare. No key holds a
 // name or content. Snapshots and state hashes carry keys as they are, so a
 // change here needs a new store version.
+//
+// These are a shard's keys. Revisions are inverted (^revision), so the newest comes first.
+//
+//	d segment, offset                      Dead values that wait for a wipe †
+//	f place                                The root of the owner's packed rows †
+//	o place a                              Erase state: epoch, minimum epoch, last revision, pending erases ‡
+//	o place e epoch                        Evidence of one erase: its time, and a keyed hash of its scope ‡
+//	o place f epoch                        How many derived records went with that erase ‡
+//	o place g epoch, hash of scope         A rollback's index of that evidence ‡
+//	o place r hash of ancestor, ^revision  The index of derived rows
+//	o place t hash of namespace            A shared lifetime
+//	o place x hash of scope                When that scope was last erased, for imports
+//	o place y hash of name                 The last line that an import saved under that name ‡
+//	x bucket, place, ^revision             The expiry index, of the rows that do not lapse
+//	p place                                A mark that this owner has erased rows on disk
+//	i window, place, request id            A write's outcome, without names or content
+//	h …                                    Blocks of such outcomes †
+//	s shard r, t, w, x                     The shard's rules, logged time, cursors and expiry calendar
+//	s shard e time, place, epoch           An erase's scope, reference and key
+//	s shard p logged time                  The history of purges
+//	s shard j number                       Evidence that the backup target may lack
+//
+// † The node's own, so replicas differ in it. ‡ Never deleted.
 package layout
 
 import (
