@@ -5,7 +5,7 @@ import signal
 import time
 
 from harness import Cluster, end, until, within
-from verdict import promise
+from verdict import open_bug, promise
 
 
 def test_founders_with_empty_disks_found_no_second_cluster() -> None:
@@ -38,3 +38,17 @@ def test_a_founders_new_zone_is_taken_or_refused() -> None:
     c.start_node(3)
     noticed = within(10, lambda: c.nodes[3].poll() is not None or c.node_status(3).get("zone") == "b")
     promise(noticed, "the map keeps the former zone, without a word")
+
+
+@open_bug
+def test_a_node_takes_its_place_on_a_new_machine_beside_a_reboot() -> None:
+    c = Cluster(nodes=3)
+    c.put("ana", "note")
+    for node in (3, 2):
+        end(c.nodes[node], signal.SIGKILL)
+    shutil.rmtree(c.folder(3))
+    until(lambda: not c.serves())  # once the leases have ended
+    c.lose_witnesses()
+    c.start_node(2)
+    c.join(3, "--id=3")
+    promise(within(20, c.serves), "node 3 waits for the control group, which waits for node 3")
