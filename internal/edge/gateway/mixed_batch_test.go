@@ -10,11 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -140,4 +142,26 @@ func TestTheLargestBatchThatErasesLeavesASmallGatewayRoomForOthers(t *testing.T)
 	g.serves(api.PathPut, fmt.Sprintf(`{"owner": "few", "key": "large", "value": %q, "ttl_seconds": 3600}`, strings.Repeat("x", 900_000)))
 	g.fillWithWaitingBatches(len(replySizes) - 1)
 	g.serves(api.PathGet, `{"owner": "few", "key": "large"}`)
+}
+
+func TestBatchesThatWaitForTheirPartHoldNoRoomBesideIt(t *testing.T) {
+	t.Parallel()
+	g := inner{&gateway{replies: ration.NewRoom(smallGatewayBytes / 16), gates: newGates(smallGatewayBytes)}, t}
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	var running atomic.Int32
+	for range 16 {
+		running.Add(1)
+		batches.Go(func() {
+			defer running.Add(-1)
+			g.fillWithWaitingBatches(2)
+		})
+	}
+	for ; running.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		half := g.replies.Take(smallGatewayBytes/32, 0, nil)
+		if half == nil {
+			t.Fatal("they hold over half of the room")
+		}
+		half.Release()
+	}
 }

@@ -67,6 +67,8 @@ func (room *replyRoom) release() {
 // takePart reports whether the call may wait with that much room.
 func (room *replyRoom) takePart(of *ration.Room, size int64) bool {
 	if room.erases {
+		room.share.Release() // or it would wait here with room that its part no longer counts
+		room.share, room.bytes = nil, 0
 		room.part.Release()
 		room.part = of.Take(size, ration.Patience, nil)
 	}
