@@ -104,12 +104,12 @@ A restore lacked 36 of 100 writes in silence, and a revoked key came back.
 | Compare the pulse with the control group's word | It speaks of the pulse, and not of a parcel: a node can see a clone between two pulses. Nor does it say which side is the clone. Not built. |
 | Most voters find each parcel | A parcel holds dozens of shards, so in a large cluster that is a read by most nodes. Not built. |
 | One peer lists the tray every 5 s | The followers have dropped those changes by then, so it could only name the loss. Not built. |
-| A parcel that a witness misses counts as failed | With one node dead and one at a clone, nobody would get beyond the first parcel. Not built. |
-| One witness, in turn, reads each parcel or patch, and only then are the followers told | Built. |
+| A parcel that a corroborator misses counts as failed | With one node dead and one at a clone, nobody would get beyond the first parcel. Not built. |
+| One corroborator, in turn, reads each parcel or patch, and only then are the followers told | Built. |
 
 No node has to find out which target is the true one. Without word, each replica sends the changes itself after 4 s, as it does for a dead leader. So with one node at a clone, the target gets all writes.
-Two at one clone can witness each other's first parcels. The target then has a gap, which is named and gets no patch: after 15 s of that, a restore lacked 733 of 2,075 writes, and said so.
-A witness that misses a parcel twice notes a **lapse** at its own target, which covers the shards whose replicas all see one clone. The pulse reads the lapses for the status, and a restore names them.
+Two at one clone can corroborate each other's first parcels. The target then has a gap, which is named and gets no patch: after 15 s of that, a restore lacked 733 of 2,075 writes, and said so.
+A corroborator that misses a parcel twice notes a **lapse** at its own target, which covers the shards whose replicas all see one clone. The pulse reads the lapses for the status, and a restore names them.
 
 - The first miss notes nothing, since a late question may find its parcel bundled.
 - After a miss the node tells nothing for 8 s. Word of the next parcel would cover the missed one.
@@ -117,7 +117,7 @@ A witness that misses a parcel twice notes a **lapse** at its own target, which 
   Such a backup at first stayed under way for ever, and `lethe backup` waited for it. That command now replaces one whose seal has failed.
 - A lapse errs towards saying too much. With one node at a clone, the restore has every write, and still says that it may lack some.
 
-No witness can tell a target that is put back. So each node leaves a **bookmark** there every 10 s while it sends, saves it, and looks for it every 5 s.
+No corroborator can tell a target that is put back. So each node leaves a **bookmark** there every 10 s while it sends, saves it, and looks for it every 5 s.
 That missed a loss of 3 s on real nodes. The status stayed sound, and a restore lacked every later write too, since none can be used after a gap.
 So after each parcel a node also reads its previous one, which any target that was put back since has lost. That is one more read for each parcel, which the figures here leave out.
 A count in the pulse would be cheaper, but would note a lapse whenever an idle leader came back from a clone.
@@ -126,7 +126,7 @@ Each voter of the control group saves the API keys at its own target, and a revo
 Each also looks once a minute, since an idle cluster whose target had been put back showed no lapse, and its restore brought back no key.
 Dropping all keys whenever the pulse is older than the last write would have cost every cluster that is lost zone by zone its keys.
 
-A parcel no longer reads the identity if other work has within 2.5 s, which pays for the witness. Bookmarks and lapses are extra. These are counted on three simulated nodes with one shard. The CPU was not measured again.
+A parcel no longer reads the identity if other work has within 2.5 s, which pays for the corroborator. Bookmarks and lapses are extra. These are counted on three simulated nodes with one shard. The CPU was not measured again.
 
 | Requests in 120 s | Before | Now |
 |---|---|---|

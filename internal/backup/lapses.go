@@ -24,9 +24,9 @@ const maxLapses = 16
 
 func lapsesName(stream uint64) string { return streamPrefix(stream) + "lapses" }
 
-// Witness reports whether the target has what a peer has sent, or no longer needs it.
+// Corroborate reports whether the target has what a peer has sent, or no longer needs it.
 // It checks the identity only after a miss, which at a copy says nothing about the target.
-func Witness(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bool, _ error) {
+func Corroborate(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bool, _ error) {
 	object, err := b.Get(incrementsPrefix(sent.Backup, sent.Stream) + sent.Name)
 	if err != nil || object[0] != nil && !isPlaceholder(object[0]) {
 		return err == nil, err
@@ -43,7 +43,7 @@ func Witness(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bo
 }
 
 // A Bookmark is how far a node has sent its parcels. It keeps the time at the target too, since
-// no witness can tell if the target is put back, or if all nodes are led to one clone and back.
+// no corroborator can tell if the target is put back, or if all nodes are led to one clone and back.
 type Bookmark struct {
 	Stream uint64      `json:"stream"`
 	Backup memory.Time `json:"backup"`

@@ -45,9 +45,9 @@ func TestAPlannedStopSendsTheLastParcel(t *testing.T) {
 }
 
 func TestAPlannedStopOfAllNodesNeedsNoPatch(t *testing.T) {
-	for _, witnessed := range []bool{true, false} {
+	for _, corroborated := range []bool{true, false} {
 		c, target := newClusterJustAfterAParcel(t, 3)
-		if witnessed {
+		if corroborated {
 			c.setLag(1)
 			c.wait(time.Second) // the note of this parcel is saved, and that of the next is not due
 			c.do(put("waiting", time.Hour))

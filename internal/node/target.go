@@ -92,9 +92,9 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 	case wire.DeliveriesTopic:
 		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
 	case wire.DispatchTopic:
-		decoded(letter, func(sent *wire.Dispatch) { n.keeper.Witness(from, sent) })
+		decoded(letter, func(sent *wire.Dispatch) { n.keeper.Corroborate(from, sent) })
 	case wire.WitnessTopic:
-		decoded(letter, func(said *wire.Dispatch) { n.keeper.TakeWitness(from, said, now) })
+		decoded(letter, func(said *wire.Dispatch) { n.keeper.TakeCorroboration(from, said, now) })
 	case wire.KeysSavedTopic:
 		if n.control != nil {
 			decoded(letter, func(said *wire.KeysSaved) { n.control.controller.TakeKeysSaved(from, said) })

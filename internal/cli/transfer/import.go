@@ -168,7 +168,7 @@ func (im *Importer) dealAgain(ctx context.Context, lines []*input) error {
 
 // deal puts each line into the backlog.
 func (im *Importer) deal(ctx context.Context, file io.Reader) error {
-	first := witness{seen: map[write]showing{}}
+	first := sample{seen: map[write]showing{}}
 	for raw, err := range api.ReadRawLines(file) {
 		if err != nil {
 			return err

@@ -12,9 +12,9 @@ import (
 // ErrJoined means that an input has two exports from below store floor 5. They would count as one series.
 var ErrJoined = errors.New("a second export has begun, and its names may differ from the first's; import each export by itself")
 
-// A witness remembers the first lines of an old file. One export shows each write under one name, and reads
+// A sample remembers the first lines of an old file. One export shows each write under one name, and reads
 // again only what is rewritten meanwhile. So a write that comes again otherwise proves a second export.
-type witness struct {
+type sample struct {
 	began time.Time
 	seen  map[write]showing
 }
@@ -34,12 +34,12 @@ type showing struct {
 }
 
 const (
-	witnessedLines = 1 << 14 // a second export begins with the same owners as the first
-	clockError     = 2 * time.Second
+	sampledLines = 1 << 14 // a second export begins with the same owners as the first
+	clockError   = 2 * time.Second
 )
 
 // provesJoin reports whether the line cannot be of one export with those before it.
-func (w *witness) provesJoin(line *api.Put) bool {
+func (w *sample) provesJoin(line *api.Put) bool {
 	origin := line.Origin
 	if origin == nil || origin.Layout != (memory.Hash{}) {
 		return false
@@ -63,7 +63,7 @@ func (w *witness) provesJoin(line *api.Put) bool {
 		}
 	}
 	before, found := w.seen[key]
-	if !found && len(w.seen) < witnessedLines {
+	if !found && len(w.seen) < sampledLines {
 		w.seen[key] = now
 	}
 	return found && (before.record != now.record || before.revision == now.revision && before != now)

@@ -72,7 +72,7 @@ func TestNoSingleExportPassesForTwo(t *testing.T) {
 			"lines are copied by hand":  strings.ReplaceAll(file, `"key":"`, `"key":"copy of `),
 			"a new write is read again": strings.ReplaceAll(file, `"exported_at":"2020`, `"exported_at":"2021`), // each is under 2 s old
 		} {
-			w := witness{seen: map[write]showing{}}
+			w := sample{seen: map[write]showing{}}
 			for line, err := range api.ReadLines(strings.NewReader(file + more)) {
 				if err != nil || w.provesJoin(&line.Put) {
 					t.Errorf("version %d, where %s: line %d", version, why, line.Number)
@@ -83,7 +83,7 @@ func TestNoSingleExportPassesForTwo(t *testing.T) {
 }
 
 func TestAPedigreeShowsASecondExportThoughItsOwnerIsRenamed(t *testing.T) {
-	w := witness{seen: map[write]showing{}}
+	w := sample{seen: map[write]showing{}}
 	for line, err := range api.ReadLines(strings.NewReader(releasedExport(t, 4))) {
 		put, origin := &line.Put, line.Put.Origin
 		if err != nil || w.provesJoin(put) {

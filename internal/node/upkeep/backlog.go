@@ -12,12 +12,12 @@ import (
 // A backlog is the changes of one replica that the target may lack. Followers keep one too, so that the
 // loss of a leader leaves no gap. All its times are the logged ones of changes.
 type backlog struct {
-	delivered memory.Time // the target has every change up to this one, or a patch in their place
-	witnessed memory.Time // and up to this one another node has seen that, so it may be told
-	seenAfter memory.Time // the replica has seen every later change,
-	heldAfter memory.Time // holds those after this one, and has sent the rest
-	last      memory.Time
-	cleared   memory.Time // the target has the notes up to this one, though perhaps not their mark
+	delivered    memory.Time // the target has every change up to this one, or a patch in their place
+	corroborated memory.Time // and up to this one another node has seen that, so it may be told
+	seenAfter    memory.Time // the replica has seen every later change,
+	heldAfter    memory.Time // holds those after this one, and has sent the rest
+	last         memory.Time
+	cleared      memory.Time // the target has the notes up to this one, though perhaps not their mark
 
 	runs  []run
 	bytes int

@@ -140,9 +140,9 @@ func (job *copyJob) publish() {
 			return
 		}
 		patch := job.Dispatch()
-		patch.Since = r.owing.witnessed
+		patch.Since = r.owing.corroborated
 		r.owing.arrived(job.Patches)
-		r.keeper.awaitWitness(patch, memory.LastTime, []*Replica{r}, now)
+		r.keeper.awaitCorroborator(patch, memory.LastTime, []*Replica{r}, now)
 		job.release(now)
 	})
 }

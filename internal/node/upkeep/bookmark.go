@@ -23,8 +23,8 @@ type bookmark struct {
 type savedBookmark struct {
 	backup.Bookmark
 	Parcel wire.Dispatch `json:"parcel,omitzero"` // the last that has arrived
-	// Unwitnessed are saved in a planned stop. If all nodes stop, the witnesses are gone, and each shard would need a patch.
-	Unwitnessed []dispatch `json:"unwitnessed,omitempty"`
+	// Uncorroborated are saved in a planned stop. If all nodes stop, the corroborators are gone, and each shard would need a patch.
+	Uncorroborated []dispatch `json:"unwitnessed,omitempty"`
 }
 
 // recallBookmark comes before the first parcel and the first look.
@@ -35,20 +35,20 @@ func (k *Keeper) recallBookmark() {
 	var saved savedBookmark
 	k.node.Stop(k.node.Load(layout.NodeBookmark.Key(), &saved))
 	k.bookmark.left, k.sender.arrived, k.sender.recalled = &saved.Bookmark, saved.Parcel, true
-	k.witnesses.waiting = append(saved.Unwitnessed, k.witnesses.waiting...)
+	k.corroborators.waiting = append(saved.Uncorroborated, k.corroborators.waiting...)
 }
 
 func (k *Keeper) saveBookmark() {
 	saved := savedBookmark{Bookmark: *k.bookmark.left, Parcel: k.sender.arrived}
-	if k.sender.leaving && k.witnesses.dissenter == 0 {
-		saved.Unwitnessed = k.witnesses.waiting
+	if k.sender.leaving && k.corroborators.dissenter == 0 {
+		saved.Uncorroborated = k.corroborators.waiting
 	}
 	k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), saved))
 }
 
 // hasLostRecalled is hasLost for a parcel from before a restart. The store may have missed later ones, so it must look before it sends another.
 func hasLostRecalled(b backup.Bucket, known wire.TargetIdentity, node wire.NodeID, last wire.Dispatch) bool {
-	if found, err := backup.Witness(b, known, &last); found || err != nil {
+	if found, err := backup.Corroborate(b, known, &last); found || err != nil {
 		return false
 	}
 	later, err := backup.Tray{Stream: last.Stream, Node: node}.HasParcelSince(b, last.Name)
@@ -60,7 +60,7 @@ func hasLostRecalled(b backup.Bucket, known wire.TargetIdentity, node wire.NodeI
 func hasLost(b backup.Bucket, known wire.TargetIdentity, previous wire.Dispatch) bool {
 	previous.Again = true
 	previous.Since = previous.Since.Add(-4 * lookForBookmarkEvery) // the bookmark speaks for earlier ones
-	found, err := backup.Witness(b, known, &previous)
+	found, err := backup.Corroborate(b, known, &previous)
 	return !found && err == nil
 }
 

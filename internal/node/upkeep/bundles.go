@@ -48,8 +48,8 @@ func (k *Keeper) bundle(now time.Duration) {
 	t := b.trays[i].tray
 	b.trays, b.busy = slices.Delete(b.trays, i, i+1), true
 	before, nonce := min(k.sender.arrivedAt, cmp.Or(k.sender.sending, k.cfg.Clock.Present(now))), k.cfg.Random.Uint64()
-	for _, unwitnessed := range k.witnesses.waiting {
-		before = min(before, unwitnessed.sentAt)
+	for _, uncorroborated := range k.corroborators.waiting {
+		before = min(before, uncorroborated.sentAt)
 	}
 	k.node.AtTarget(t.location, t.identity, func(target backup.Bucket) (err error) {
 		for more := true; more && err == nil; {

@@ -23,7 +23,7 @@ type deliveries struct {
 }
 
 func (r *Replica) delivery() wire.Delivery {
-	return wire.Delivery{Shard: r.id, Last: r.shard.State().Range().Last, UpTo: r.owing.witnessed}
+	return wire.Delivery{Shard: r.id, Last: r.shard.State().Range().Last, UpTo: r.owing.corroborated}
 }
 
 // tellDelivery tells the shard's other replicas.
@@ -62,7 +62,7 @@ func (k *Keeper) TakeDeliveries(from wire.NodeID, told wire.Deliveries) {
 		if r == nil {
 			continue
 		}
-		if r.takeDelivery(d); d.Asks && r.owing.witnessed > d.UpTo {
+		if r.takeDelivery(d); d.Asks && r.owing.corroborated > d.UpTo {
 			k.deliveries.tell(from, r.delivery())
 		}
 	}
@@ -70,8 +70,8 @@ func (k *Keeper) TakeDeliveries(from wire.NodeID, told wire.Deliveries) {
 
 // takeDelivery ignores word from beyond a split that the replica has yet to apply. That does not hold for the child.
 func (r *Replica) takeDelivery(d wire.Delivery) {
-	if d.Last >= r.shard.State().Range().Last && d.UpTo > r.owing.witnessed {
-		r.owing.witnessed = d.UpTo
+	if d.Last >= r.shard.State().Range().Last && d.UpTo > r.owing.corroborated {
+		r.owing.corroborated = d.UpTo
 		r.owing.arrived(d.UpTo)
 		r.keeper.deliveries.news = true
 	}

@@ -103,7 +103,7 @@ func (k *Keeper) tickIncrements(now time.Duration) {
 		r.mendLack(now)
 	}
 	k.sendParcel(now)
-	k.askWitness(now)
+	k.askCorroborator(now)
 	k.moveBookmark(now)
 	k.putWatermarks(now)
 	k.bundle(now)
@@ -178,7 +178,7 @@ func (r *Replica) hurries(now time.Duration) bool {
 // Leave sends what the node owes as a leader at once, and saves what it knows the target to have. It reports whether that has ended, or failed.
 func (k *Keeper) Leave(now time.Duration) (done bool) {
 	s := &k.sender
-	if !s.leaving && len(k.witnesses.waiting) > 0 {
+	if !s.leaving && len(k.corroborators.waiting) > 0 {
 		k.recallBookmark()
 		defer k.saveBookmark()
 	}
@@ -268,7 +268,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 			r.owing.sent(parcel[i].Span)
 		}
 		k.bookmark.latest = backup.Bookmark{Stream: sent.Stream, Backup: sent.Backup, Sent: sent.Since}
-		k.awaitWitness(sent, present, members, now)
+		k.awaitCorroborator(sent, present, members, now)
 		k.saveBookmark()
 		if more {
 			s.sentAt = 0
@@ -283,7 +283,7 @@ func (s *sender) forget(lost wire.Dispatch) {
 	}
 }
 
-// toCheck spares a request if other work has just checked the identity. Until the next check a copy is as a clone, which a witness finds.
+// toCheck spares a request if other work has just checked the identity. Until the next check a copy is as a clone, which a corroborator finds.
 func (k *Keeper) toCheck(known wire.TargetIdentity, now time.Duration) wire.TargetIdentity {
 	if at := k.node.IdentifiedAt(); at != 0 && now-at < identityLasts && len(k.node.Neighbours()) > 0 {
 		return known.Unchecked()

@@ -155,12 +155,12 @@ type Keeper struct {
 	purger  purger
 	gauges  gauges
 
-	sender     sender
-	witnesses  witnesses
-	bookmark   bookmark
-	watermarks watermarks
-	bundler    bundler
-	deliveries deliveries
+	sender        sender
+	corroborators corroborators
+	bookmark      bookmark
+	watermarks    watermarks
+	bundler       bundler
+	deliveries    deliveries
 
 	copying int // shards that it is backing up or restoring
 	hashing int // digests under way

@@ -163,14 +163,14 @@ func (r *Replica) excused() (_ wire.NodeID, mayLead bool) {
 		return 0, false
 	}
 	others := slices.DeleteFunc(slices.Clone(r.Voters), func(id wire.NodeID) bool { return id == r.Self })
-	for i, witness := range others {
-		answer, third := r.rejoin.answers[witness], others[1-i]
+	for i, fellow := range others {
+		answer, third := r.rejoin.answers[fellow], others[1-i]
 		settled := answer.Settled
 		switch {
 		case settled.Order == 0 || settled.Roster != r.Version || ruling.Lifted(settled.Sideline):
 		case settled.Node == third:
 			return third, false
-		// A learner may have become a fourth voter since, and counted this node, without the witness.
+		// A learner may have become a fourth voter since, and counted this node, without the fellow.
 		case settled.Node == r.Self && answer.Suffices && r.Learner == 0:
 			return third, true
 		}

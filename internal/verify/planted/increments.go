@@ -48,9 +48,9 @@ var incrementBugs = []bug{
 		sign:    writeNeverArrived,
 	},
 	{
-		name: "parcel-needs-no-witness", promise: check.Saved,
+		name: "parcel-needs-no-corroborator", promise: check.Saved,
 		mistake: "A node tells its followers that the target has what it has sent to a clone.",
-		edits: []edit{{"node/upkeep/witnesses.go", `if len(peers) == 0 {
+		edits: []edit{{"node/upkeep/corroborators.go", `if len(peers) == 0 {
 		k.endDispatch(`, `if true {
 		k.endDispatch(`}},
 		test: test{"node", "TestFollowersSendTheWritesThatTheirLeaderHasSentToAClone"},
@@ -58,7 +58,7 @@ var incrementBugs = []bug{
 	{
 		name: "later-word-covers-a-missed-parcel", promise: check.Saved,
 		mistake: "A node that is back from a clone tells of its next parcel before the followers have sent the last.",
-		edits:   []edit{{"node/upkeep/witnesses.go", `trusted := now >= w.trustAt`, `trusted := true`}},
+		edits:   []edit{{"node/upkeep/corroborators.go", `trusted := now >= w.trustAt`, `trusted := true`}},
 		test:    test{"node", "TestACloneThatIsSeenForOneParcelLeavesNoGap"},
 	},
 	{

@@ -13,7 +13,7 @@ var sidelineBugs = []bug{
 		mistake: "A returning replica takes one voter's answer for both, with no sideline.",
 		edits: []edit{{sidelineFile,
 			`		case settled.Order == 0 || settled.Roster`,
-			`		case r.rejoin.hasAnswer(witness):
+			`		case r.rejoin.hasAnswer(fellow):
 			return third, true
 		case settled.Order == 0 || settled.Roster`}},
 		sign: diverged, seeds: sim.FirstSideliningSeed,

@@ -10,23 +10,23 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node cannot tell the target from a clone. So it tells of a parcel or a patch only once a witness has found that too,
-// and its neighbours are witnesses in turn. Without that word each replica sends the changes to the target that it sees.
+// A node cannot tell the target from a clone. So it tells of a parcel or a patch only once a corroborator has found that too,
+// and its neighbours are corroborators in turn. Without that word each replica sends the changes to the target that it sees.
 
 const (
-	witnessPatience = time.Second // then the next one is asked
-	maxUnwitnessed  = 64
-	maxLooks        = 8 // that a node takes at once for others
+	corroboratorPatience = time.Second // then the next one is asked
+	maxUncorroborated    = 64
+	maxLooks             = 8 // that a node takes at once for others
 )
 
-// A dispatch is a parcel or a patch that waits for a witness.
+// A dispatch is a parcel or a patch that waits for a corroborator.
 type dispatch struct {
 	wire.Dispatch
 	Proves wire.Deliveries `json:"proves"`
 	sentAt memory.Time     // zero for one from before this start
 }
 
-type witnesses struct {
+type corroborators struct {
 	waiting []dispatch // oldest first, and only that one is being looked for
 	turn    int
 	askAt   time.Duration
@@ -69,9 +69,9 @@ func (p *poll) count(from wire.NodeID, found bool, peers int) (outvoted bool) {
 	return outvoted
 }
 
-// awaitWitness follows an object that has reached this node's target.
-func (k *Keeper) awaitWitness(sent wire.Dispatch, sentAt memory.Time, of []*Replica, now time.Duration) {
-	w, d := &k.witnesses, dispatch{Dispatch: sent, sentAt: sentAt}
+// awaitCorroborator follows an object that has reached this node's target.
+func (k *Keeper) awaitCorroborator(sent wire.Dispatch, sentAt memory.Time, of []*Replica, now time.Duration) {
+	w, d := &k.corroborators, dispatch{Dispatch: sent, sentAt: sentAt}
 	for _, r := range of {
 		if k.recording(r.id) == r { // or it has been deleted meanwhile
 			delivery := r.delivery()
@@ -80,17 +80,17 @@ func (k *Keeper) awaitWitness(sent wire.Dispatch, sentAt memory.Time, of []*Repl
 		}
 	}
 	w.waiting = slices.DeleteFunc(w.waiting, func(other dispatch) bool { return other.Stream != sent.Stream })
-	if len(w.waiting) >= maxUnwitnessed { // the followers have sent the next one's changes long since
+	if len(w.waiting) >= maxUncorroborated { // the followers have sent the next one's changes long since
 		w.waiting[2].Since = min(w.waiting[1].Since, w.waiting[2].Since)
 		w.waiting = slices.Delete(w.waiting, 1, 2)
 	}
 	w.waiting = append(w.waiting, d)
-	k.askWitness(now)
+	k.askCorroborator(now)
 }
 
-// askWitness runs on each tick too, since mail may be lost, and a peer that cannot use the target does not answer.
-func (k *Keeper) askWitness(now time.Duration) {
-	w := &k.witnesses
+// askCorroborator runs on each tick too, since mail may be lost, and a peer that cannot use the target does not answer.
+func (k *Keeper) askCorroborator(now time.Duration) {
+	w := &k.corroborators
 	if len(w.waiting) == 0 || now < w.askAt {
 		return
 	}
@@ -112,7 +112,7 @@ func (k *Keeper) askWitness(now time.Duration) {
 }
 
 // choose has the others say whether a dissenter is right. After each that contradicts it, the dissenter has its turn again.
-func (w *witnesses) choose(peers []wire.NodeID, turn int, now time.Duration) wire.NodeID {
+func (w *corroborators) choose(peers []wire.NodeID, turn int, now time.Duration) wire.NodeID {
 	others := slices.DeleteFunc(slices.Clone(peers), w.poll.hasAnswered)
 	polling := len(w.poll.missedBy) > 0 && len(others) > 0
 	disputing := now < w.trustAt && slices.Contains(peers, w.dissenter)
@@ -125,9 +125,9 @@ func (w *witnesses) choose(peers []wire.NodeID, turn int, now time.Duration) wir
 	return peers[turn%len(peers)]
 }
 
-// countAnswer takes a witness's last word on a dispatch.
+// countAnswer takes a corroborator's last word on a dispatch.
 func (k *Keeper) countAnswer(from wire.NodeID, found bool) {
-	if k.witnesses.poll.count(from, found, len(k.node.Neighbours())) {
+	if k.corroborators.poll.count(from, found, len(k.node.Neighbours())) {
 		k.node.Outvoted()
 	}
 }
@@ -140,18 +140,18 @@ func (k *Keeper) isWanted(sent dispatch) bool {
 	})
 }
 
-// ask dates a lapse from what that witness has last found, since those between may share this node's clone.
-func (k *Keeper) ask(witness wire.NodeID, again bool, now time.Duration) {
-	w := &k.witnesses
+// ask dates a lapse from what that corroborator has last found, since those between may share this node's clone.
+func (k *Keeper) ask(corroborator wire.NodeID, again bool, now time.Duration) {
+	w := &k.corroborators
 	question := w.waiting[0].Dispatch
-	question.Since, question.Again = min(question.Since, w.agreed[witness]), again
-	w.askAt = now + witnessPatience
-	k.node.Send(witness, wire.DispatchTopic, 0, &question)
+	question.Since, question.Again = min(question.Since, w.agreed[corroborator]), again
+	w.askAt = now + corroboratorPatience
+	k.node.Send(corroborator, wire.DispatchTopic, 0, &question)
 }
 
-// TakeWitness takes an answer. A first miss leaves no lapse, since a question may be so late that its parcel has been bundled.
-func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Duration) {
-	w := &k.witnesses
+// TakeCorroboration takes an answer. A first miss leaves no lapse, since a question may be so late that its parcel has been bundled.
+func (k *Keeper) TakeCorroboration(from wire.NodeID, said *wire.Dispatch, now time.Duration) {
+	w := &k.corroborators
 	if len(w.waiting) == 0 || w.waiting[0].Name != said.Name {
 		return
 	}
@@ -186,7 +186,7 @@ func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Dur
 
 // dispute holds back all word until the followers have sent what was missed, since later word would cover that too.
 func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
-	w := &k.witnesses
+	w := &k.corroborators
 	if w.dissenter == 0 {
 		k.cfg.Logger.Warn("a peer misses the writes that this node has sent to the backup target, so one of the two sees a clone", "peer", by)
 	}
@@ -203,21 +203,21 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 	}
 }
 
-func (k *Keeper) endDispatch(witnessed bool, now time.Duration) {
-	w := &k.witnesses
+func (k *Keeper) endDispatch(corroborated bool, now time.Duration) {
+	w := &k.corroborators
 	for _, d := range w.waiting[0].Proves {
-		if r := k.recording(d.Shard); r != nil && witnessed {
+		if r := k.recording(d.Shard); r != nil && corroborated {
 			r.takeDelivery(d)
 			r.tellDelivery(false)
 		}
 	}
 	w.waiting, w.askAt = slices.Delete(w.waiting, 0, 1), now
-	k.askWitness(now)
+	k.askCorroborator(now)
 }
 
-// disputed says that a witness has missed a dispatch, until one finds another or a new backup begins.
+// disputed says that a corroborator has missed a dispatch, until one finds another or a new backup begins.
 func (r *Replica) disputed() string {
-	w := &r.keeper.witnesses
+	w := &r.keeper.corroborators
 	if w.dissenter == 0 || w.disputed != r.shard.State().Recording().Backup {
 		return ""
 	}
@@ -225,16 +225,16 @@ func (r *Replica) disputed() string {
 		"lead every node to the same target", w.dissenter, r.keeper.cfg.ID)
 }
 
-// Witness looks for a peer's dispatch at the target that this node sees.
-func (k *Keeper) Witness(from wire.NodeID, sent *wire.Dispatch) {
-	w, order := &k.witnesses, k.node.BackupOrder()
+// Corroborate looks for a peer's dispatch at the target that this node sees.
+func (k *Keeper) Corroborate(from wire.NodeID, sent *wire.Dispatch) {
+	w, order := &k.corroborators, k.node.BackupOrder()
 	known := order.Identity
 	if w.looks >= maxLooks || sent.Stream != order.Stream.ID {
 		return
 	}
 	w.looks++
 	k.node.AtTarget(order.Stream.Location, known.Unchecked(), func(b backup.Bucket) (err error) {
-		sent.Found, err = backup.Witness(b, known, sent)
+		sent.Found, err = backup.Corroborate(b, known, sent)
 		return err
 	}, func(err error, _ time.Duration) {
 		if w.looks--; err != nil {
