@@ -43,6 +43,25 @@ func TestAPageByKeyThatIsFoundAgainEqualsAFreshOne(t *testing.T) {
 	}
 }
 
+func TestSortedKeysFollowAFilterAcrossTheFence(t *testing.T) {
+	b, indexes := newBenchAt(t, memory.ExactFilters-1), newLibrary()
+	b.ok("ana", put("notes/1", `{"at":"2027-01-05T12:00:00Z"}`, forever), put("notes/2", `{"at":"2027-01-05T14:00+02:00"}`, forever))
+	op := byKey("notes", 10, wire.KeyOrder{})
+	op.Filter = []byte(`{"at":"2027-01-05T12:00:00Z"}`)
+	for _, want := range []int{1, 2} {
+		for range 4 {
+			b.view(func(r packed.Reader) {
+				admission, _ := standpoint{b.state, r}.admit(b.request("ana", op))
+				found := admission.WithIndexes(indexes.lend).SortingEagerly(true).Read(wire.MaxRecordsBytes, r, b.now, nil)
+				if got := found.Response.Results[0].Records.Len(); got != want {
+					t.Errorf("at fence %d, the list has %d records", b.state.StoreFence(), got)
+				}
+			})
+		}
+		b.fenceStore(memory.ExactFilters)
+	}
+}
+
 func TestASlowPageByKeyIsFoundAgainWithoutItsScan(t *testing.T) {
 	b := newBench(t)
 	b.ok("ana", put("notes/1", `{"n":1}`, forever), put("notes/2", `{"n":1}`, forever), put("notes/3", `{"n":1}`, forever))

@@ -71,10 +71,16 @@ type keySource struct{ source }
 
 var ascending = new(wire.KeyOrder)
 
-// Stamp implements index.KeySource. No other rule brings a row into a selection, or renames it.
+// keyRules are all the rules that can bring a row into a selection, or rename it.
+type keyRules struct {
+	naming
+	fence memory.Version // which decides what a filter means
+}
+
+// Stamp implements index.KeySource.
 func (s keySource) Stamp() index.Stamp {
 	stamp := s.source.Stamp()
-	stamp.Rules = s.naming()
+	stamp.Rules = keyRules{s.naming(), s.view.StoreFence}
 	return stamp
 }
 
