@@ -193,6 +193,9 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 
 // answer is the way of every reply, so that none shows an epoch which could be given out again.
 func (req *request) answer(resp *wire.Response) {
+	if resp.Err != nil && resp.Err.Code == wire.PastNeeded { // it comes again at once, and must not find its rate used up
+		req.Permit.Refund(req.wire(), len(req.body))
+	}
 	if unshipped := resp.Unshipped; unshipped != 0 {
 		resp.Unshipped = 0
 		req.lowerEpochs(resp, unshipped-1)

@@ -41,7 +41,11 @@ func (c Caller) TimeFor(operations int) time.Duration {
 	if c.key == nil {
 		return 0
 	}
-	return time.Duration(operations) * time.Second / time.Duration(c.key.Rate)
+	return timeFor(operations, c.key.Rate)
+}
+
+func timeFor[N int | int64](count int, perSecond N) time.Duration {
+	return time.Duration(count) * time.Second / time.Duration(perSecond)
 }
 
 // Spend counts operations against the caller's rate, or refuses them.
@@ -60,14 +64,29 @@ func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
 // Only a request that saves records counts, so that a key which is past that rate can still read and erase.
 func (c Caller) SpendBytes(req *wire.Request, size int, now time.Duration) *memory.Error {
 	k := c.key
-	if k == nil || k.BytesPerSecond == 0 || !req.Saves() {
+	if !k.countsBytesOf(req) {
 		return nil
 	}
-	excess := k.bytes.charge(time.Duration(size)*time.Second/time.Duration(k.BytesPerSecond), now)
+	excess := k.bytes.charge(timeFor(size, k.BytesPerSecond), now)
 	if excess == 0 {
 		return nil
 	}
 	return pastRate(wire.RateLimited, excess, "key %s is past its %d bytes a second on this node", k.ID, k.BytesPerSecond)
+}
+
+func (k *key) countsBytesOf(req *wire.Request) bool {
+	return k != nil && k.BytesPerSecond != 0 && req.Saves()
+}
+
+// Refund takes back what a request of that size has counted against the key's rates.
+func (p Permit) Refund(req *wire.Request, size int) {
+	k := p.key
+	if k != nil {
+		k.operations.refund(timeFor(len(req.Ops), k.Rate))
+	}
+	if k.countsBytesOf(req) {
+		k.bytes.refund(timeFor(size, k.BytesPerSecond))
+	}
 }
 
 // SpendOver is Spend at a gateway, for a cluster of so many nodes.

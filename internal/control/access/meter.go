@@ -37,3 +37,5 @@ func (m *meter) charge(cost, now time.Duration) (excess time.Duration) {
 		}
 	}
 }
+
+func (m *meter) refund(cost time.Duration) { m.paidUntil.Add(-int64(cost)) }

@@ -31,7 +31,7 @@ var accessBugs = []bug{
 	{
 		name: "byte-rate-holds-up-erases", promise: check.Gone,
 		mistake: "A key that has saved too much is refused every write, and so its erases too.",
-		edits:   []edit{{"control/access/keyring.go", `!req.Saves()`, `!req.Writes()`}},
+		edits:   []edit{{"control/access/keyring.go", `req.Saves()`, `req.Writes()`}},
 		test:    test{"edge/gateway", "TestAKeyPastItsBytesStillReadsAndErases"},
 	},
 	{
