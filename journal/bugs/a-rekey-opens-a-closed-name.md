@@ -17,7 +17,6 @@
 If none is closed, the owner's state notes the rename. Otherwise the write gets `owner_closed`, which the log remembers as any refusal. A reopening notes the rename too, and backups and their notes carry that.
 
 **Cost.** An owner's first write by a given name takes two more round trips and one more entry, and fails while the other shard is down. That includes owners who are new since the re-key.
-If a name is given away a second time, it needs a second reopening.
 
 **Still open** for a re-key that began below store floor 8, whose owners may have been writing under such names ever since. No leader can refuse it there, since none can tell which names are closed.
 

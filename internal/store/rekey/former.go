@@ -76,6 +76,26 @@ func (h *History) GivenBy(owner string) (rename int, keepsClosings bool) {
 	return 0, false
 }
 
+// GivenOnlyAsBy reports whether a rename gave an owner this name, and every later one that
+// gave it chose the same owner, as a repeat or an undoing does.
+func (h *History) GivenOnlyAsBy(owner string, rename int) bool {
+	var first memory.Name
+	for i := rename - 1; i < len(h.owners.steps); i++ {
+		side, twin, _ := h.owners.pair(i, wholeOwner(owner))
+		if side != New && i >= rename {
+			continue
+		}
+		root, live := h.owners.origin(twin, i)
+		if i < rename {
+			first = root
+		}
+		if side != New || !live || root != first {
+			return false
+		}
+	}
+	return rename <= len(h.owners.steps)
+}
+
 // AbandonedPlaces returns the FormerPlaces of a live name to which no name leads any more. So their closings are final.
 func (h *History) AbandonedPlaces(placer memory.Hasher, owner string) (places []memory.Hash) {
 	if _, status := h.ResolveOwner(owner); status != Live {

@@ -209,3 +209,21 @@ func BenchmarkHistory(b *testing.B) {
 		}
 	}
 }
+
+func TestANameIsGivenAlikeUntilAnotherOwnerGetsIt(t *testing.T) {
+	const there, back, another = "ana _ _ -> anna _ _", "anna _ _ -> ana _ _", "bo _ _ -> anna _ _"
+	for _, each := range []struct {
+		story []string
+		want  bool
+	}{
+		{[]string{"undone " + there, "open " + there}, true},
+		{[]string{there, back, "cy _ _ -> di _ _", there}, true},
+		{[]string{there, back, another}, false},
+		{[]string{there, back, another, "anna _ _ -> bo _ _", there}, false},
+		{[]string{"ana _ _ -> first _ _", "first _ _ -> anna _ _"}, false},
+	} {
+		if got := newHistory(t, renames(each.story...)).GivenOnlyAsBy("anna", 1); got != each.want {
+			t.Errorf("after %q it is %t", each.story, got)
+		}
+	}
+}

@@ -22,6 +22,9 @@ func (w *writing) nameInDoubt() int {
 	if !keepsClosings || slices.Contains(w.owner.OpenNames(), givenBy) || w.names().AbandonedPlaces(w.rules.Hasher, w.req.Owner) == nil {
 		return 0
 	}
+	if slices.ContainsFunc(w.owner.OpenNames(), func(earlier int) bool { return w.names().GivenOnlyAsBy(w.req.Owner, earlier) }) {
+		return 0
+	}
 	return givenBy
 }
 

@@ -63,6 +63,23 @@ func TestARekeyOpensNoClosedName(t *testing.T) {
 	b.refusesName("third:ana", "new:bo")
 }
 
+func TestANameStaysReopenedWhenItIsGivenAgain(t *testing.T) {
+	b := newBenchAt(t, memory.ClosedNames)
+	b.ok("new:bo", wire.ClosingErase())
+	b.ok("new:cy", wire.ClosingErase())
+	b.run(prefixingOwners("old:", "new:"), wire.Check, wire.Move)
+	b.ok("new:bo", reopening)
+	b.run(prefixingOwners("old:", "new:"), wire.Audit, wire.Restore)
+	for _, prefixes := range [][2]string{{"old:", "new:"}, {"new:", "third:"}, {"third:", "new:"}} {
+		again := prefixingOwners(prefixes[0], prefixes[1])
+		again.Name += prefixes[0]
+		if b.run(again, wire.Check, wire.Move, wire.Commit); prefixes[1] == "new:" {
+			b.isOpen("new:bo")
+			b.refusesName("new:cy")
+		}
+	}
+}
+
 func TestOnlyTheFirstWriteByAGivenNameNeedsItsPast(t *testing.T) {
 	b := newBenchAt(t, memory.ClosedNames)
 	b.run(prefixingOwners("old:", "new:"), wire.Check, wire.Move)

@@ -1,5 +1,7 @@
 """What a re-key must refuse, and what is answered after one."""
 
+import pytest
+
 from harness import Cluster, record, until
 from verdict import open_bug, promise
 
@@ -36,6 +38,27 @@ def test_a_rekey_opens_no_closed_name() -> None:
     c.call("/v1/owners/reopen", {"owner": "new:1"})
     c.put("new:1", "more")
     assert len(c.keys("new:1")) == len(c.keys("new:other-0")) == 2
+
+
+def test_an_undone_rekey_closes_no_reopened_name() -> None:
+    c = Cluster()
+    assert late_puts_after_a_rekey(c) == {"owner_closed"}
+    c.call("/v1/owners/reopen", {"owner": "new:1"})
+    c.rekey({"owner": "new:{id}"}, {"owner": "third:{id}"})
+    c.rekey({"owner": "third:{id}"}, {"owner": "new:{id}"})
+    codes = [c.insist("/v1/memories/put", {"owner": f"new:{n}", **record("more")}).code for n in (1, 3, 10)]
+    promise(codes == ["ok", "owner_closed", "ok"], f"a reopened, a closed and a new name get {codes}")
+
+
+@pytest.mark.parametrize("limit", ["--rate=10", "--bytes-per-second=1024"])
+def test_an_owners_first_write_by_a_given_name_is_within_the_rate(limit: str) -> None:
+    c = Cluster()
+    c.use_key(c.new_key("root", "admin,write"))
+    c.rekey({"owner": "old:{id}"}, {"owner": "new:{id}"})
+    c.put("new:ana", "note")  # so the gateway knows of the re-key
+    c.use_key(c.new_key("slow", "read,write", limit))
+    batch = {"owner": "new:bo", "operations": [{"put": record(f"notes/{n}")} for n in range(200)]}
+    promise(c.attempt("/v1/memories/batch", batch).code == "ok", "the batch has used up its own key's rate")
 
 
 @open_bug

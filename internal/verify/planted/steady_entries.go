@@ -45,6 +45,18 @@ var steadyEntryBugs = []bug{
 		test:    test{"store/shard", "TestAFilterChangesItsMeaningOnlyAtTheFence"},
 	},
 	{
+		name: "sorted-keys-outlast-the-fence", promise: check.Linearizable,
+		mistake: "After the raise, a list by key misses the records that its filter has come to match.",
+		edits:   []edit{{"store/shard/query/sortedkeys.go", `s.naming(), s.view.StoreFence`, `s.naming(), 0`}},
+		test:    test{"store/shard", "TestSortedKeysFollowAFilterAcrossTheFence"},
+	},
+	{
+		name: "name-stays-open-across-another-holder", promise: check.Gone,
+		mistake: "A name comes back to its owner and is open, though it was closed while another had it.",
+		edits:   []edit{{"store/rekey/former.go", `root != first`, `root != first && false`}},
+		test:    test{"store/rekey", "TestANameIsGivenAlikeUntilAnotherOwnerGetsIt"},
+	},
+	{
 		name: "repeat-across-the-raise-is-another-request", promise: check.Saved,
 		mistake: "A put with an embedding has applied, and its retry gets conflict since the floor has risen.",
 		edits:   []edit{{"wire/fingerprint.go", `a&1 != b&1 &&`, `false &&`}},
