@@ -10,6 +10,8 @@ A text that was cut within an emoji became three replacement characters, and Pyt
 **Fix.** The form always has the message's content. A message with half a pair has no such form, so its snapshot takes JSON. Python finds the blocks in the snapshots that are stored already, and takes no content for an empty list, as JavaScript does.
 An AI's or a tool's message that validation refuses is taken as it is, as LangGraph does with MessagePack. To drop the unknown fields instead would have lost them at Python's next snapshot.
 
+The tests then failed on the oldest LangChain.js, whose own loader empties an `AIMessage` that was made of blocks, with any saver. The stored JSON is whole, so the saver now hands that loader the blocks as the content.
+
 **Not mended.** A half pair that `623c70bf` has stored in a snapshot still stops Python, until that message is removed.
 
 **Still open.** A snapshot that takes JSON spoils what JSON cannot hold in Python's messages. A fix needs a form with items of both languages, which released packages could not read.

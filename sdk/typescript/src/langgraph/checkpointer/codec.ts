@@ -60,7 +60,8 @@ export class Codec {
   async load([type, data]: Typed): Promise<unknown> {
     if (isNothing(type, data)) return undefined; // as an older saver stored it
     if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data, this.integers);
-    return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
+    const whole = this.isStock && type === "json" ? messages.withContents(data) : data;
+    return (await this.serde.loadsTyped(type, new Uint8Array(whole))) as unknown;
   }
 
   dumpAll(values: unknown[]): Promise<Typed[]> {

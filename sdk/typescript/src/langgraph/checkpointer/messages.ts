@@ -3,6 +3,7 @@
 // The JSON is what LangGraph's serializer reads, and the objects are those that it gives. Each function gives undefined
 // for what it cannot be sure of. Nothing is kept between calls, since nodes change messages in place.
 
+import { Buffer } from "node:buffer";
 import { AIMessage, type BaseMessage, HumanMessage, SystemMessage, ToolMessage } from "@langchain/core/messages";
 
 type Kind = new (fields: never) => BaseMessage;
@@ -60,4 +61,25 @@ export function load(text: string): BaseMessage | undefined {
   if (!kind || text.includes('"lc"', kind.opening.length) || text.includes('"__lc_escaped__"')) return undefined;
   const { kwargs } = JSON.parse(text) as { kwargs: object };
   return Object.keys(kwargs).every((name) => kind.fields.has(name)) ? new kind.make(kwargs as never) : undefined;
+}
+
+/** The older LangChains write an AIMessage that was made of blocks without a content, and then load it as empty. */
+const LOSES_BLOCKS =
+  new AIMessage({ contentBlocks: [{ type: "text", text: "" }], response_metadata: { output_version: "v1" } }).content
+    .length === 0;
+
+/** Gives the JSON with a content in each such message, for the loader. */
+export function withContents(json: Uint8Array): Uint8Array {
+  if (!LOSES_BLOCKS || !Buffer.from(json).includes('"content_blocks"')) return json;
+  const value: unknown = JSON.parse(Buffer.from(json).toString());
+  giveContents(value);
+  return Buffer.from(JSON.stringify(value));
+}
+
+function giveContents(value: unknown): void {
+  if (typeof value !== "object" || value === null || "__lc_escaped__" in value) return;
+  const { lc, id, kwargs } = value as { lc?: unknown; id?: unknown; kwargs?: Record<string, unknown> };
+  if (lc === 1 && Array.isArray(id) && id.at(-1) === "AIMessage" && kwargs?.content_blocks)
+    kwargs.content ??= kwargs.content_blocks;
+  Object.values(value).forEach(giveContents);
 }
