@@ -1,12 +1,13 @@
 # A join by id waits for itself
 
-**Open. Found by** a tester of the core, in a recorded run with changes of address. `8f6e57b7` and `623c70bf` have it too.
+**Found by** a tester of the core, in a recorded run with changes of address. `8f6e57b7` and `623c70bf` have it too.
 
 **How it showed.** One node of three lost its machine, and another rebooted. The first started on an empty disk at a new address, with `--join --id`, as the manual says.
 It logged `cannot join the cluster yet` without end, and nothing was served. Without the reboot it joined.
 
 **Cause.** A first join asks the control group's leader before the node listens. The rebooted voter waits for that node's answer, so there is no leader.
 
-**No fix was tried.** The node would have to learn its cluster from any member, and answer as an empty disk does. The leader is also what refuses an id whose node still answers.
+**Fix.** If the control group does not answer, a node with an id takes its cluster and members from any node's map, and starts as a member that has moved does. It tells the control group later.
+Its directory remembers that the ticket was drawn for an empty store, so receipts still wait for the former disk.
 
 **Test.** `test_a_node_takes_its_place_on_a_new_machine_beside_a_reboot`.

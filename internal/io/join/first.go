@@ -1,8 +1,10 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/certs"
@@ -19,8 +21,40 @@ func (s *Membership) joinFirst(ctx context.Context, cfg Config) error {
 		if !passing(err) || ctx.Err() != nil || !found && time.Since(began)+firstTry >= searchLimit {
 			return err
 		}
+		if found, refusal := s.takePlace(ctx, cfg); found || refusal != nil {
+			return cmp.Or(refusal, errUnannounced)
+		}
 		cfg.Logger.Warn("cannot join the cluster yet", "nodes", cfg.Cluster.Nodes, "cause", err)
 	}
+}
+
+// errUnannounced is for a node that has its place, of which the control group has yet to hear.
+var errUnannounced = errors.New("the control group does not answer")
+
+// takePlace is for a node that was given its id, since the control group may be waiting for it.
+// Any member's map will do, as it does for a member that has moved.
+func (s *Membership) takePlace(ctx context.Context, cfg Config) (found bool, refusal error) {
+	if cfg.ID == 0 {
+		return false, nil
+	}
+	var newest *wire.Map
+	for _, address := range cfg.Cluster.Nodes {
+		asking, cancel := transport.WithTimeoutAfterLookup(ctx, laterTry, address)
+		state, err := cfg.Cluster.NodeWithMap(asking, address)
+		switch cancel(); {
+		case err != nil || state.Map == nil || state.Map.Version == 0:
+		case cfg.Cluster.Cluster != "" && cfg.Cluster.Cluster != state.Map.ID():
+		case newest != nil && newest.ID() != state.Map.ID():
+			return false, nil // one is a stranger
+		case newest == nil || newest.Version < state.Map.Version:
+			newest = state.Map
+		}
+	}
+	if newest == nil || newest.Member(cfg.ID) == nil || newest.IsLost(cfg.ID) {
+		return false, nil
+	}
+	s.ID, s.Cluster, s.Contacts = cfg.ID, newest.ID(), newest.Members
+	return true, s.claimID(ctx, cfg)
 }
 
 // anyNodeAnswers counts a refusal too: a node that lacks a majority has no time, and gives no map.

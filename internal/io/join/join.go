@@ -55,6 +55,8 @@ type Membership struct {
 	ID       wire.NodeID   `json:"id,omitempty"`
 	Cluster  string        `json:"cluster,omitempty"`
 	Contacts []wire.Member `json:"contacts,omitempty"` // the members, as last heard of
+	// FormerDisk says that the ticket was drawn for an empty store, under an id that has had another.
+	FormerDisk bool `json:"former_disk,omitempty"`
 
 	running     bool // with whatever witness it had
 	unwitnessed bool
@@ -89,7 +91,9 @@ func Take(ctx context.Context, cfg Config) (*Membership, error) {
 		if err := membership.save(cfg.Dir); err != nil {
 			return nil, err
 		}
-		if err := membership.joinFirst(ctx, cfg); err != nil {
+		if err := membership.joinFirst(ctx, cfg); errors.Is(err, errUnannounced) {
+			go new(*membership).keepAnnouncing(ctx, cfg)
+		} else if err != nil {
 			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Cluster.Nodes, err)
 		}
 		cfg.Logger.Info("joined the cluster", "node", membership.ID)
@@ -162,16 +166,10 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 	if s.listed(cfg) {
 		return nil
 	}
-	self := wire.Member{ID: cmp.Or(s.ID, cfg.ID), Address: cfg.Address, Zone: cfg.Zone, Ticket: s.Ticket}
-	_, noStore := os.Stat(server.StoreDir(cfg.Dir))
-	self.FormerDisk = self.ID != 0 && noStore != nil
-	if err := refuseTwin(ctx, c, self); err != nil {
+	if err := s.claimID(ctx, cfg); err != nil {
 		return err
 	}
-	if err := s.yieldWitness(cfg, self); err != nil {
-		return err
-	}
-	status, err := c.JoinNode(ctx, self)
+	status, err := c.JoinNode(ctx, s.self(cfg))
 	if err == nil {
 		s.ID, s.Cluster = status.ID, c.ClusterID()
 		if status.FormerDisk {
@@ -179,6 +177,22 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 		}
 	}
 	return err
+}
+
+func (s *Membership) self(cfg Config) wire.Member {
+	return wire.Member{ID: cmp.Or(s.ID, cfg.ID), Address: cfg.Address, Zone: cfg.Zone, Ticket: s.Ticket, FormerDisk: s.FormerDisk}
+}
+
+// claimID comes before a node that the map does not list goes by its id.
+func (s *Membership) claimID(ctx context.Context, cfg Config) error {
+	self := s.self(cfg)
+	if _, noStore := os.Stat(server.StoreDir(cfg.Dir)); self.ID != 0 && noStore != nil {
+		s.FormerDisk = true
+	}
+	if err := s.refuseTwin(ctx, cfg, self); err != nil {
+		return err
+	}
+	return s.yieldWitness(cfg, self)
 }
 
 // findCluster lets a member, which knows its cluster, pass over the addresses that strangers have taken.
@@ -215,14 +229,14 @@ func (s *Membership) yieldWitness(cfg Config, self wire.Member) error {
 }
 
 // refuseTwin keeps a second process from taking the id of one that runs.
-func refuseTwin(ctx context.Context, c *client.Client, self wire.Member) error {
+func (s *Membership) refuseTwin(ctx context.Context, cfg Config, self wire.Member) error {
 	ctx, cancel := context.WithTimeout(ctx, laterTry/2)
 	defer cancel()
-	for _, member := range c.Members() {
+	for _, member := range s.Contacts {
 		if member.ID != self.ID || member.Address == self.Address {
 			continue
 		}
-		if state, err := c.Node(ctx, member.Address); err == nil && state.Node == self.ID {
+		if state, err := cfg.Cluster.Node(ctx, member.Address); err == nil && state.Node == self.ID {
 			return fmt.Errorf("node %d is running at %s; stop it first, or join from an empty directory without --id", self.ID, member.Address)
 		}
 	}

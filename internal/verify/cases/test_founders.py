@@ -5,7 +5,7 @@ import signal
 import time
 
 from harness import Cluster, end, until, within
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def test_founders_with_empty_disks_found_no_second_cluster() -> None:
@@ -40,10 +40,10 @@ def test_a_founders_new_zone_is_taken_or_refused() -> None:
     promise(noticed, "the map keeps the former zone, without a word")
 
 
-@open_bug
 def test_a_node_takes_its_place_on_a_new_machine_beside_a_reboot() -> None:
     c = Cluster(nodes=3)
     c.put("ana", "note")
+    former = c.node_status(3)["address"]
     for node in (3, 2):
         end(c.nodes[node], signal.SIGKILL)
     shutil.rmtree(c.folder(3))
@@ -51,4 +51,6 @@ def test_a_node_takes_its_place_on_a_new_machine_beside_a_reboot() -> None:
     c.lose_witnesses()
     c.start_node(2)
     c.join(3, "--id=3")
-    promise(within(20, c.serves), "node 3 waits for the control group, which waits for node 3")
+    promise(within(60, c.serves), "node 3 waits for the control group, which waits for node 3")
+    promise(within(30, lambda: c.node_status(3)["address"] != former), "the map never gets its address")
+    promise(c.node_status(3).get("former_disk"), "no receipt waits for its former disk")
