@@ -16,6 +16,6 @@ Below that floor the leader refuses a longer retention while there are backups.
 | Raise the retention in steps | Each new backup is promised the old retention meanwhile, so no step is ever safe. |
 | Go by the retention in each manifest | It misses a shorter one that came between. |
 
-**Cost.** Shards know only the last former retention. After two raises, or for an erase in the 2 s before one, a receipt may show a later date than it did. The backups still go by the first.
+**Cost.** Shards know only the last former retention. After two raises, or for an erase in the 2 s before one, a receipt may show a later date than it did. The backups still go by the first. `test_a_receipt_keeps_its_date_through_two_longer_retentions` is expected to fail.
 
 **Tests.** `TestALongerRetentionProlongsNoEarlierBackup`, `TestEachBackupKeepsTheShortestRetentionSinceItWasTaken`, `TestALongerRetentionWaitsForTheFloorThatKeepsTheFormer` and `test_a_restore_prolongs_no_backup_from_before_a_longer_retention`. The simulator raises retentions, and holds each backup to its shortest.

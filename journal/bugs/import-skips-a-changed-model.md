@@ -10,6 +10,6 @@
 
 **What failed first.** `lethe import` read back each unchanged line. That took 1.7 to 2.4 times as long, needed the role `read`, and did nothing for programs. It is gone.
 
-**Cost.** The leader looks up each line that names a model once more. It sees only what has applied, so of two imports that race with different models, the second can still be called `unchanged`; its repeat is refused.
+**Cost.** The leader looks up each line that names a model once more. It sees only what has applied, so of two imports that race with different models, the second can still be called `unchanged`; its repeat is refused. `test_of_two_racing_imports_with_other_models_one_is_refused` is expected to fail.
 
 **Tests.** `TestAnImportDoesNotSkipAChangedModelInSilence` and `TestAProgramsImportDoesNotSkipAChangedModelInSilence` in `cmd/lethe`.

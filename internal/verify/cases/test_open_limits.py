@@ -4,15 +4,16 @@ import json
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lethe import InvalidRequestError
 
-from harness import DAY, Cluster, end, record, restored, until, within
+from harness import DAY, Cluster, Json, Reply, end, record, restored, until, within
 from test_disks import NOISE, Small
 from test_operations import SECRET, holds_secret
 from test_templates import CHANGED, FORMER, store_on
-from verdict import open_bug, promise
+from verdict import open_bug, open_race, promise
 
 
 @open_bug
@@ -199,3 +200,29 @@ def test_a_lone_nodes_original_serves_nothing_after_its_copy_has_gone_on(tmp_pat
     c.start(wait=False)
     read = {"owner": "ana", "key": "note"}
     promise(not within(90, lambda: c.attempt("/v1/memories/get", read).body.get("memory")), "the erased note is back")
+
+
+@open_bug
+def test_a_receipt_keeps_its_date_through_two_longer_retentions(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.cli("backup", target, "--retention=7d")
+    receipt = c.erase("ana")
+    told = c.receipt(receipt)["backups_until"]
+    time.sleep(3)  # more than the clocks may differ by
+    for retention in "30d", "90d":
+        c.cli("backup", target, f"--retention={retention}")
+    promise(not within(60, lambda: c.receipt(receipt)["backups_until"] != told), "it shows a later date")
+
+
+@open_race("the two imports must be in the log together")
+def test_of_two_racing_imports_with_other_models_one_is_refused() -> None:
+    source, c = Cluster(), Cluster(nodes=3, shards=1)
+    source.put_all("ana", (record(f"{n}", embedding=[1, 0], embedding_model="a") for n in range(200)))
+
+    def load(line: Json) -> Reply:
+        return c.insist("/v1/memories/import", {"owner": "ana", "lines": [line]})
+
+    with ThreadPoolExecutor(2) as pool:
+        for line in map(json.loads, source.cli("export").splitlines()):
+            replies = list(pool.map(load, [line, {**line, "embedding_model": "b"}]))
+            promise("unchanged" not in str(replies), f"they get {replies}")
