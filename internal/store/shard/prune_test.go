@@ -10,18 +10,23 @@ import (
 
 const (
 	prunedHead  = "checkpoints/trip/heads/1"
+	latestHead  = "checkpoints/trip/heads/2"
 	prunedValue = `{"lethe:emptied":"pruned"}`
 )
 
+// prune has a turn give the thread a lifetime, and then puts the earlier head with that deadline as its own.
+func (k *kept) prune(value string, lifetime memory.Lifetime) {
+	deadline := k.ok("ana", say(latestHead, lifetime)).ExpiresAt
+	k.ok("ana", put(prunedHead, value, memory.Lifetime{Deadline: deadline}))
+}
+
 // restoredBeforeAPrune has a backed-up head leave its thread with a value, and the thread then get another lifetime.
 func restoredBeforeAPrune(t *testing.T, floor memory.Version, value string, atThePrune, later memory.Lifetime) *kept {
-	const latest = "checkpoints/trip/heads/2"
 	k := newKeptAt(t, floor)
 	k.ok("ana", say(prunedHead, forever))
 	base := k.backUp()
-	k.ok("ana", say(latest, atThePrune))
-	k.ok("ana", put(prunedHead, value, atThePrune))
-	k.ok("ana", say(latest, later))
+	k.prune(value, atThePrune)
+	k.ok("ana", say(latestHead, later))
 	k.wait(time.Hour)
 	return k.restoredFrom(base)
 }
@@ -37,4 +42,34 @@ func TestAtFloor7ARestoreThatLacksAPruneGoesByTheThreadsDeadline(t *testing.T) {
 		return
 	}
 	restoredBeforeAPrune(t, memory.UnnotedPrunes-1, prunedValue, ttl(time.Minute), forever).holds("ana", prunedHead)
+}
+
+func TestAnEmptiedRecordThatEndsBeforeItsThreadIsNotRestored(t *testing.T) {
+	k := newKeptAt(t, memory.UnnotedPrunes)
+	k.ok("ana", say(prunedHead, forever))
+	k.ok("ana", say(latestHead, forever))
+	base := k.backUp()
+	k.ok("ana", put(prunedHead, prunedValue, ttl(time.Minute)))
+	k.ok("ana", say(latestHead, forever))
+	k.wait(time.Hour)
+	k.restoredFrom(base).holds("ana", latestHead)
+}
+
+// A delete of runs erases only what it lists.
+func TestAnEmptiedRecordLastsAsLongAsARestoreWouldKeepItsContent(t *testing.T) {
+	for _, backedUp := range []memory.Lifetime{forever, ttl(time.Minute)} {
+		k := newKeptAt(t, memory.UnnotedPrunes)
+		k.ok("ana", say(prunedHead, backedUp))
+		base := k.backUp()
+		k.prune(prunedValue, ttl(time.Minute))
+		k.ok("ana", say(latestHead, forever))
+		k.wait(time.Hour)
+		if restored := k.restoredFrom(base); backedUp == forever {
+			k.holds("ana", latestHead, prunedHead)
+			restored.holds("ana", prunedHead)
+		} else {
+			k.holds("ana", latestHead)
+			restored.holds("ana")
+		}
+	}
 }

@@ -69,10 +69,8 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			w.giveWord(op, &record) // while the lifetime has this row
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
-			if former = live; w.notesOwnDeadline(op, live, &record) {
-				w.notes.Deadline(live, record.ExpiresAt)
-				w.notes.Outcome(live, nil, record.ExpiresAt)
-			}
+			former = live
+			w.noteOwnDeadline(op, live, &record)
 			w.notes.Lineage(live, lineage)
 			w.notes.Sharing(live, record.ExpiresWith)
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {

@@ -59,8 +59,8 @@ var backupBugs = []bug{
 	{
 		name: "shortened-deadline-leaves-no-evidence", promise: check.Gone,
 		mistake: "A restore gives a record back the lifetime that it had in the backup.",
-		edits: []edit{{"store/shard/put.go",
-			`w.notes.Deadline(live, record.ExpiresAt)`,
+		edits: []edit{{"store/shard/prune.go",
+			`w.notes.Deadline(replaced, record.ExpiresAt)`,
 			``}},
 		sign: revived,
 	},

@@ -47,6 +47,12 @@ var restoreBugs = []bug{
 		test:    test{"store/shard", "TestARestoreThatLacksAPruneGoesByTheThreadsDeadline"},
 	},
 	{
+		name: "emptied-record-goes-before-its-backup", promise: check.Gone,
+		mistake: "A pruned record leaves a shortened thread, so a later delete of its run finds nothing to erase.",
+		edits:   []edit{{"store/shard/prune.go", `replaced.CutAt() != 0`, `false`}},
+		test:    test{"store/shard", "TestAnEmptiedRecordLastsAsLongAsARestoreWouldKeepItsContent"},
+	},
+	{
 		name: "any-put-passes-for-a-prune", promise: check.Gone,
 		mistake: "A put that takes a record out of a conversation on purpose leaves no evidence.",
 		edits:   []edit{{"store/shard/prune.go", `fields[memory.EmptiedField] != nil`, `true`}},

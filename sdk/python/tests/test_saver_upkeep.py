@@ -7,12 +7,13 @@ import time
 import pytest
 from conftest import dev
 from test_saver import chat, on, saver_on, say, texts
-from test_saver_rules import lethe, lost_now
+from test_saver_rules import by, lethe, lost_now
 
 from lethe import Put
 
 ONE = "--nodes=1", "--shards=1"
 TRIP = on("ana/trip")
+SOON = 10  # seconds that outlast a prune and a turn
 
 
 def test_a_copy_frees_no_memory_from_its_source(saver, other, owner):
@@ -70,3 +71,20 @@ def test_an_export_beside_a_prune_has_the_conversation(tmp_path):
     with dev(tmp_path / "new", *ONE) as new:
         lethe(new, "import", tmp_path / "export")
         assert said_in(new)[:1] == ["first"]
+
+
+def test_a_restore_repeats_the_delete_of_a_run_pruned_long_before(tmp_path):
+    with dev(tmp_path / "old", *ONE) as old:
+        turn(old, "first")
+        with (graph := graph_on(old)).checkpointer:
+            graph.invoke(say("secret"), by("run"))
+        lethe(old, "backup", "--no-increments", tmp_path / "backups")
+        turn(old, "third", SOON, then_prune=True)
+        turn(old, "fourth")
+        time.sleep(SOON + 1)
+        with saver_on(old.endpoints[0], scan_owners=1) as saver:
+            saver.delete_for_runs(["run"])
+        lost_at = lost_now()
+    with dev(tmp_path / "new", *ONE) as new:
+        lethe(new, "restore", tmp_path / "backups", lost_at)
+        assert said_in(new) == ["first"]
