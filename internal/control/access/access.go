@@ -182,7 +182,11 @@ type Permit struct {
 
 // Permit holds a request to the caller's roles, owners and rate.
 func (c Caller) Permit(req *wire.Request, now time.Duration) (Permit, *memory.Error) {
-	if err := cmp.Or(c.MayRequest(req), c.Spend(len(req.Ops), now)); err != nil {
+	operations := len(req.Ops)
+	if operations == 1 && req.Ops[0].Kind == wire.Recall { // a step of a write, which must find the rate that it would without
+		operations = 0
+	}
+	if err := cmp.Or(c.MayRequest(req), c.Spend(operations, now)); err != nil {
 		return Permit{}, err
 	}
 	return Permit{true, c.keys, c.key}, nil

@@ -50,15 +50,16 @@ def test_an_undone_rekey_closes_no_reopened_name() -> None:
     promise(codes == ["ok", "owner_closed", "ok"], f"a reopened, a closed and a new name get {codes}")
 
 
-@pytest.mark.parametrize("limit", ["--rate=10", "--bytes-per-second=1024"])
+@pytest.mark.parametrize("limit", ["--rate=1", "--bytes-per-second=1024"])
 def test_an_owners_first_write_by_a_given_name_is_within_the_rate(limit: str) -> None:
     c = Cluster()
     c.use_key(c.new_key("root", "admin,write"))
     c.rekey({"owner": "old:{id}"}, {"owner": "new:{id}"})
     c.put("new:ana", "note")  # so the gateway knows of the re-key
-    c.use_key(c.new_key("slow", "read,write", limit))
+    c.use_key(c.new_key("slow", "write", limit))
     batch = {"owner": "new:bo", "operations": [{"put": record(f"notes/{n}")} for n in range(200)]}
-    promise(c.attempt("/v1/memories/batch", batch).code == "ok", "the batch has used up its own key's rate")
+    reply = c.attempt("/v1/memories/batch", batch, headers={"Idempotency-Key": "first"})
+    promise(reply.code == "ok", "the batch has used up its own key's rate")
 
 
 @open_bug
