@@ -11,11 +11,14 @@ A disk with the token has all that B had confirmed when it stopped. So it is cur
 
 | It ran on | Then | So |
 |---|---|---|
-| The disk with the token, with or without its witness | Its replicas were held until C's verdict, or until the token had lapsed | C has heard it, and vouches for no other process; or C vouches for nobody |
+| The disk with the token, with or without its witness | Its replicas were held until C's verdict, or until the token had lapsed, also if a peer had it begin a generation | C has heard it, and vouches for no other process; or C vouches for nobody |
 | An older or empty disk | It rejoined. That needs C's answer, unless C was lost, sidelined or replaced. | C has heard it. An old disk beside `declare-lost` is outside the fault model. |
 | The same, with C sidelined or replaced | That takes entries which were committed without B, and so with C and another node | C has heard another node, and dropped the token |
 
-B takes a token only if all its groups are on the same three nodes, and it has applied all that it knows to be committed. So at most one step of a move is in its log, after which C is still a voter.
+A token passes only if both ends have all groups on the same three nodes, in their rosters and their maps. No move gets anywhere without one of the two, so C is still a voter. B alone [may have missed one](bugs/a-sponsor-vouches-for-an-old-disk.md).
+
+The argument takes C to be one process. If C goes on in a copy while its former process still runs, that process is an old disk of the group, and B's disk from the stop would be a second.
+The fault model excludes that, and it must: on real processes, such a pair returned an erased record. Without a token B would have waited for A. Neither of the two can tell it from the case that they are to serve.
 
 The token is in C's memory alone, so no old disk of C brings a spent one back.
 
@@ -34,6 +37,6 @@ The former machine is held until it has heard C, whose mail then has it rejoin. 
 ## The price
 
 If the sponsor dies for good while B is down, and A returns, B serves only after `declare-lost` and 10 minutes. Before, a B that still had its witness served at once.
-That also meets an operator who stops all three in turn, and cannot start the last again. The simulator met it in one of the first 500 seeds, and now runs with tokens of 2.5 s.
+That also meets an operator who stops all three in turn, and cannot start the last again, which is [an open bug](bugs/two-nodes-wait-for-a-stopped-sponsor.md). The simulator met it in one of the first 500 seeds, and now runs with tokens of 2.5 s.
 
 A power loss, four nodes, and faults that come together [still wait](../docs/known-issues.md).

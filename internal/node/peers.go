@@ -155,7 +155,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		wire.DeliveriesTopic, wire.DispatchTopic, wire.WitnessTopic, wire.KeysSavedTopic, wire.TrialAskTopic, wire.TrialTopic:
 		n.openSighting(from, letter, now)
 	case wire.TokenAskTopic, wire.TokenTopic, wire.VerdictAskTopic, wire.VerdictTopic:
-		decoded(letter, func(t *wire.Voucher) { n.openToken(from, letter.Topic, t.Token, now) })
+		decoded(letter, func(t *wire.Voucher) { n.openToken(from, letter.Topic, t, now) })
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:

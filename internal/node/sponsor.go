@@ -25,8 +25,10 @@ import (
 type sponsorship struct {
 	Sponsor wire.NodeID `json:"sponsor"`
 	Token   uint64      `json:"token"`
-	// Unwitnessed says that some start has found it without its witness.
+	// Unwitnessed says that some start has found it without its witness, or that a peer has doubted it.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
+
+	void bool // the store rejoins now
 }
 
 // sponsoring is what a node holds as it stops, and as a sponsor.
@@ -45,7 +47,8 @@ type keptToken struct {
 	stopping, first uint64 // incarnations
 }
 
-// soleCompanion returns the one peer that the node hears, if all its groups are on them and one silent node.
+// soleCompanion returns the one peer that the node hears, if all groups are on them and one silent node.
+// Both ends ask that, since either may have missed a move.
 func (n *Node) soleCompanion(now time.Duration) wire.NodeID {
 	if n.control == nil || n.identity.Sponsorship != nil || n.storeFence() < memory.SponsoredStops {
 		return 0
@@ -57,6 +60,11 @@ func (n *Node) soleCompanion(now time.Duration) wire.NodeID {
 	}
 	if len(others) != 2 || slices.ContainsFunc(n.groups, isElsewhere) || slices.ContainsFunc(others, n.isLost) {
 		return 0
+	}
+	for listed := range n.knownMap().Groups {
+		if slices.ContainsFunc(listed.Holders(), func(id wire.NodeID) bool { return !n.control.replica.Has(id) }) {
+			return 0
+		}
 	}
 	if heard := slices.DeleteFunc(others, func(id wire.NodeID) bool { return !n.mail.Hears(id, now) }); len(heard) == 1 {
 		return heard[0]
@@ -87,7 +95,7 @@ func (n *Node) takeSponsorIfDue(allElseDone bool, now time.Duration) bool {
 func (n *Node) askSponsor(sponsor wire.NodeID, topic wire.Topic, token uint64, now time.Duration) {
 	if now >= n.sponsoring.askAt {
 		n.sponsoring.askAt = now + replica.BeatEvery/2
-		n.send(sponsor, topic, 0, &wire.Voucher{Token: token})
+		n.send(sponsor, topic, 0, &wire.Voucher{Token: token, Round: n.sidelines.rejoins})
 	}
 }
 
@@ -110,6 +118,14 @@ func (n *Node) openSponsorship() error {
 // mayBeCurrent reports whether the disk is known to be current, or may yet turn out so.
 func (n *Node) mayBeCurrent() bool { return n.syncer.DiskCurrent || n.identity.Sponsorship != nil }
 
+// awaitedSponsor returns the node for whose verdict the replicas are held, or zero.
+func (n *Node) awaitedSponsor() wire.NodeID {
+	if s := n.identity.Sponsorship; s != nil && !s.void {
+		return s.Sponsor
+	}
+	return 0
+}
+
 // awaitVerdict runs at each tick.
 func (n *Node) awaitVerdict(now time.Duration) {
 	s := n.identity.Sponsorship
@@ -120,6 +136,7 @@ func (n *Node) awaitVerdict(now time.Duration) {
 	lapsed := now-n.startedAt >= n.cfg.TokenLasts+n.cfg.TokenLasts/100 // whatever the clocks' drift
 	needsRepair := !slices.ContainsFunc(n.peers.neighbours, isLeft)
 	if lapsed || needsRepair {
+		s.void = true
 		n.stop(n.mail.Rejoin(now))
 		return
 	}
@@ -127,12 +144,13 @@ func (n *Node) awaitVerdict(now time.Duration) {
 }
 
 // takeVerdict ends the wait of a store with a token. Whatever the sponsor says, it will vouch for no other process.
-func (n *Node) takeVerdict(from wire.NodeID, vouched uint64, now time.Duration) error {
+func (n *Node) takeVerdict(from wire.NodeID, verdict *wire.Voucher, now time.Duration) error {
 	s := n.identity.Sponsorship
 	switch {
-	case s == nil || s.Sponsor != from:
+	case s == nil || s.Sponsor != from || verdict.Round != n.sidelines.rejoins: // a later generation may outrank a copy that went on since
 		return nil
-	case n.held || s.Unwitnessed && vouched != s.Token:
+	case n.held || s.Unwitnessed && verdict.Token != s.Token:
+		s.void = true
 		return n.mail.Rejoin(now)
 	}
 	if s.Unwitnessed {
@@ -158,27 +176,27 @@ func (k *keptToken) follow(mail *wire.Mail) {
 }
 
 // openToken takes the letters of both parts.
-func (n *Node) openToken(from wire.NodeID, topic wire.Topic, token uint64, now time.Duration) {
+func (n *Node) openToken(from wire.NodeID, topic wire.Topic, said *wire.Voucher, now time.Duration) {
 	k := &n.sponsoring.kept
 	if now >= k.until {
 		*k = keptToken{}
 	}
 	switch topic {
 	case wire.TokenAskTopic:
-		if slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return id != from && n.mail.Hears(id, now) }) {
+		if n.soleCompanion(now) != from {
 			*k = keptToken{}
 		} else if k.of == 0 || k.first != 0 {
 			*k = keptToken{of: from, token: n.random.Uint64() | 1, until: now + n.cfg.TokenLasts, stopping: n.peer(from).incarnation}
 		}
 		n.send(from, wire.TokenTopic, 0, &wire.Voucher{Token: k.token})
 	case wire.TokenTopic:
-		n.sponsoring.offered = &sponsorship{Sponsor: from, Token: token}
+		n.sponsoring.offered = &sponsorship{Sponsor: from, Token: said.Token}
 	case wire.VerdictAskTopic:
-		if token != k.token {
-			token = 0
+		if said.Token != k.token {
+			said.Token = 0
 		}
-		n.send(from, wire.VerdictTopic, 0, &wire.Voucher{Token: token})
+		n.send(from, wire.VerdictTopic, 0, said)
 	default:
-		n.stop(n.takeVerdict(from, token, now))
+		n.stop(n.takeVerdict(from, said, now))
 	}
 }

@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -167,4 +169,110 @@ func TestASponsorVouchesOnlyToTheFirstProcess(t *testing.T) {
 	c.wait(3 * time.Second)
 	stopped.rebootOn(left)
 	c.expectNoService()
+}
+
+// A peer that doubts the new address has the store begin a generation, which must not end its wait.
+func TestAStoreOnANewAddressStillWaitsForItsLostSponsor(t *testing.T) {
+	c, silent, stopped, sponsor, left := newSponsoredStop(t)
+	c.isolate(sponsor)
+	c.configure, stopped.movedTo = c.tellsOnlyItself, "elsewhere"
+	silent.start()
+	stopped.rebootOn(left)
+	c.wait(5 * time.Second)
+	if err := c.declare(sponsor.id, func(m *member, _ wire.NodeCall) bool { return m != sponsor }); err != nil {
+		t.Fatal(err)
+	}
+	c.expectNoService()
+	c.waitMinutes(10)
+	c.expect("kept", 1)
+}
+
+func TestASponsorVouchesForAStoreOnANewAddress(t *testing.T) {
+	c, _, stopped, _, left := newSponsoredStop(t)
+	c.configure, stopped.movedTo = c.tellsOnlyItself, "elsewhere"
+	stopped.rebootOn(left)
+	c.do(put("later", time.Hour))
+	c.expect("kept", 1)
+}
+
+// The new generation may outrank a copy that has gone on since the sponsor spoke.
+func TestAVerdictCountsOnlyForTheGenerationThatAsked(t *testing.T) {
+	c, _, stopped, sponsor, left := newSponsoredStop(t)
+	sponsor.mailDelay = time.Second
+	asked := false
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		late := asked && letter.Topic == wire.VerdictTopic
+		asked = asked || letter.Topic == wire.VerdictTopic
+		return late
+	}
+	stopped.rebootOn(left)
+	c.until("a verdict is on its way", func() bool { return asked })
+	stopped.Post(stopped.node.BeginGeneration)
+	sponsor.mailDelay = 0
+	c.expectNoService()
+	c.loses = nil
+	c.expect("kept", 1)
+}
+
+// The stopping node has missed the drain, after which a rejoin does not ask that peer.
+func TestADrainedNodeSponsorsNobody(t *testing.T) {
+	t.Parallel()
+	c := newCurrentCluster(t, 3, nil)
+	silent, stopped, drained := c.members[0], c.members[1], c.members[2]
+	c.do(put("kept", time.Hour))
+	c.wait(time.Second)
+	stopped.kill()
+	newcomer := c.joinAs(memory.StoreVersion)
+	drained.drain()
+	silent.kill()
+	newcomer.kill()
+	c.wait(3 * time.Second)
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool { // any other would tell of the drain
+		return to == stopped.id && !slices.Contains([]wire.Topic{wire.GenerationTopic, wire.BeatBackTopic, wire.TokenTopic}, letter.Topic)
+	}
+	stopped.start()
+	c.wait(time.Second)
+	left := stopped.stopInOrder()
+
+	c.loses = nil
+	c.isolate(drained)
+	silent.start()
+	newcomer.start()
+	stopped.rebootOn(memkv.New())
+	c.wait(20 * time.Second)
+	silent.kill()
+	c.do(eraseKey("kept"))
+
+	newcomer.kill()
+	c.severed = nil
+	stopped.rebootOn(left)
+	c.wait(3 * time.Second)
+	silent.start()
+	c.expectNoService()
+}
+
+// With its witness, the second would have served at once if it had been killed.
+func TestTheFirstTwoOfThreeNodesThatStoppedInTurnServe(t *testing.T) {
+	if openbug.Reproduces(t, "waited in vain") {
+		return
+	}
+	c, silent, stopped, sponsor, _ := newSponsoredStop(t)
+	sponsor.stopInOrder()
+	silent.start()
+	stopped.start()
+	c.expect("kept", 1)
+}
+
+func TestANodeThatWaitsForItsLostSponsorSaysSo(t *testing.T) {
+	c, silent, stopped, sponsor, _ := newSponsoredStop(t)
+	sponsor.kill()
+	silent.start()
+	stopped.start()
+	c.wait(5 * time.Second)
+	if err := c.declare(sponsor.id, everyNode); err != nil {
+		t.Fatal(err)
+	}
+	if said := stopped.vitals().Obstacle; !strings.Contains(said, "its sponsor, node 3") || stopped.state().Sponsor != sponsor.id {
+		t.Errorf("it says %q", said)
+	}
 }

@@ -272,10 +272,16 @@ func (f *Confirmation) Code(c *codec.Coder) {
 }
 
 // A Voucher has the token that a sponsor gives a node which stops, or zero for none.
-type Voucher struct{ Token uint64 }
+type Voucher struct {
+	Token uint64
+	Round uint64 // the generations that the asking process has begun; a verdict repeats it
+}
 
 // Code is the binary form.
-func (v *Voucher) Code(c *codec.Coder) { codec.Uint(c, &v.Token) }
+func (v *Voucher) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Token)
+	codec.Uint(c, &v.Round)
+}
 
 // A Chunk is one part of a group's state on its way to a replica that is too far
 // behind for the log, below store floor 5.

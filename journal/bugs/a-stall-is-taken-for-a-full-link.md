@@ -19,6 +19,14 @@ but the limit rises only by a factor of 1.4 for each burst of replies. On a long
 
 **Fix.** Each reply that has not queued also raises the limit by one, up to the window, unless the lane has taken that window from a former leader's.
 
+A tester of that fix reran the case on real processes, with another proxy and on a crowded machine. No call failed, but the slowest still take two to four times as long as with `8f6e57b7`.
+
+| Nodes and gateway | Failed calls | The slowest 1% in the worst 5 s |
+|---|---|---|
+| `8f6e57b7` | 0; 0 | 1.5; 1.5 s |
+| `623c70bf` | 11; 588; 0 | 8.8; 9.4; 6.5 s |
+| With the fix | 0; 0; 0; 0 | 3.2; 3.2; 3.0; 5.1 s |
+
 **What failed.** Without that exception a crowd overran a new leader's link, of which 0.89 was of use where `TestACrowdFillsEachLeadersLinkWithValidReplies` demands 0.95.
 To narrow once for all replies that were sent together also ended the bug, but a crowd that takes its queue for distance then used 0.84 of its link.
 

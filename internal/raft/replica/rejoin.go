@@ -49,9 +49,12 @@ func (r *Replica) Rejoin(now time.Duration) error {
 	return r.beginRejoin()
 }
 
+// OnHold reports whether the replica is still held.
+func (r *Replica) OnHold() bool { return r.rejoin != nil && r.rejoin.held }
+
 // Release is for a held replica whose disk turns out to be current.
 func (r *Replica) Release() error {
-	if r.rejoin == nil || !r.rejoin.held {
+	if !r.OnHold() {
 		return nil
 	}
 	r.rejoin = nil

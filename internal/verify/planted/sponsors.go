@@ -30,7 +30,25 @@ var sponsorBugs = []bug{
 	{
 		name: "any-verdict-vouches", promise: check.Gone,
 		mistake: "A store without its witness goes on though its sponsor does not know the token.",
-		edits:   []edit{{"node/sponsor.go", `s.Unwitnessed && vouched != s.Token`, `false`}},
+		edits:   []edit{{"node/sponsor.go", `s.Unwitnessed && verdict.Token != s.Token`, `false`}},
 		test:    test{"node", "TestNoSponsorVouchesForAStoreThatHasGoneOn"},
+	},
+	{
+		name: "doubt-ends-the-hold", promise: check.Gone,
+		mistake: "A store with a token that a peer doubts rejoins at once, without its lost sponsor.",
+		edits:   []edit{{"node/correspondent.go", `waits := c.n.awaitedSponsor() != 0`, `waits := false`}},
+		test:    test{"node", "TestAStoreOnANewAddressStillWaitsForItsLostSponsor"},
+	},
+	{
+		name: "verdict-outlasts-its-generation", promise: check.Saved,
+		mistake: "A store that has begun a generation takes a verdict from before.",
+		edits:   []edit{{"node/sponsor.go", `verdict.Round != n.sidelines.rejoins`, `false`}},
+		test:    test{"node", "TestAVerdictCountsOnlyForTheGenerationThatAsked"},
+	},
+	{
+		name: "drained-node-sponsors", promise: check.Gone,
+		mistake: "A node gives a token though a later rejoin would not ask it.",
+		edits:   []edit{{"node/sponsor.go", `n.soleCompanion(now) != from`, `false`}},
+		test:    test{"node", "TestADrainedNodeSponsorsNobody"},
 	},
 }
