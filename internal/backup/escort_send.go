@@ -124,16 +124,16 @@ func (s *Shipment) putWithEscorts(b Bucket, name string, bare []json.RawMessage)
 
 // escortKey returns nil if the escorts must stay behind.
 func (s *Shipment) escortKey(b Bucket, small bool) (key escortKey, err error) {
-	backup := s.escorts.backup
+	name := escortKeyName(s.escorts.backup, s.Stream.ID)
 	calls := []func() error{func() (err error) {
-		key, err = readEscortKey(b, escortKeyName(backup, s.Stream.ID))
+		key, err = readEscortKey(b, name)
 		return err
 	}}
 	if !small {
 		calls = append(calls, func() error { return CheckRoom(b) })
 	}
 	switch err := together(b, calls...); {
-	case errors.Is(err, errReserveSpent):
+	case errors.Is(err, errReserveSpent), err != nil && !errors.Is(err, ErrSilent) && isUnreadable(b, name):
 		return nil, nil
 	case err != nil || key != nil:
 		return key, err
@@ -141,7 +141,19 @@ func (s *Shipment) escortKey(b Bucket, small bool) (key escortKey, err error) {
 	if err := CheckIdentity(b, s.Identity); err != nil {
 		return nil, err
 	}
-	return makeEscortKey(b, s.Stream.ID, backup, s.Random)
+	return makeEscortKey(b, s.Stream.ID, s.escorts.backup, s.Random)
+}
+
+// isUnreadable tells an object that fails alone from an outage, by reads of another before and after it.
+func isUnreadable(b Bucket, name string) bool {
+	if _, err := readReserve(b); err != nil {
+		return false
+	}
+	if _, err := b.Get(name); err == nil {
+		return false
+	}
+	_, err := readReserve(b)
+	return err == nil
 }
 
 func (all *escorts) sealInto(notes []json.RawMessage, key escortKey) []json.RawMessage {

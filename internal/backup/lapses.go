@@ -104,7 +104,7 @@ var ErrLapsed = errors.New("the target was put back, or a node has sent writes t
 
 // checkLapses is the pulse's. No newer backup would mend a damaged object, so it passes over that.
 func checkLapses(b Bucket, e *wire.Task) error {
-	if !e.Reserves || e.Newest == 0 {
+	if !e.Records || e.Newest == 0 {
 		return nil
 	}
 	since, err := lapseAfter(b, e.Stream, e.Newest)

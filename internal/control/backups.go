@@ -324,7 +324,8 @@ func (m *Machine) Pulse() *wire.Task {
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
 	e.Templates, e.KeysSaved, e.ProofKeys = m.templates, b.KeysSaved, m.signing.Public
-	e.Reserves, e.CertificateFloor, e.Retentions = m.wantsIncrements(), m.cluster.CertificateFloor, b.Retentions
+	e.Records, e.CertificateFloor, e.Retentions = m.wantsIncrements(), m.cluster.CertificateFloor, b.Retentions
+	e.Reserves = e.Records || m.floors.Store.Version >= memory.EscortedErases
 	if m.owesKeys() {
 		e.APIKeys = m.keysToSave()
 	}

@@ -180,6 +180,32 @@ func TestAnEscortIsNoiseWithoutItsBackup(t *testing.T) {
 	}
 }
 
+func TestATargetWithoutIncrementsKeepsRoomThatEscortsCannotFill(t *testing.T) {
+	c := newCluster(t, 1)
+	target := &parcelTarget{failingTarget: c.setTarget()}
+	c.setLag(wire.NoIncrements)
+	maps.DeleteFunc(target.Bucket, func(name string, _ []byte) bool { return strings.HasPrefix(name, "reserve/") })
+	c.until("the target has a reserve", func() bool { return target.count("reserve/") > 4 })
+}
+
+// A keylessTarget cannot read one object, as with a bad sector.
+type keylessTarget struct{ *parcelTarget }
+
+func (k keylessTarget) Get(names ...string) ([][]byte, error) {
+	if strings.Contains(fmt.Sprint(names), "/escort-key-") {
+		return nil, errors.New("input/output error")
+	}
+	return k.parcelTarget.Get(names...)
+}
+
+func TestErasesGoOnThoughTheKeyOfEscortsCannotBeRead(t *testing.T) {
+	c, target := newClusterWithOldMemory(t)
+	c.bucket = keylessTarget{target}
+	if c.doBatch(put("new", time.Hour), eraseKey("old")); c.tallyOf(target).Erased != 1 {
+		t.Error("a restore lacks the erase")
+	}
+}
+
 func TestARestoreTakesNoEscortThatARepairHasLost(t *testing.T) {
 	w := newWreck(t, saving("old"))
 	w.setLag(wire.NoIncrements)

@@ -231,7 +231,8 @@ type Task struct {
 
 	APIKeys   *Keys  `json:"-"` // Pulse and Seal: for the target to keep
 	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had
-	Reserves  bool   `json:"-"` // Pulse: increments could fill the target, so it is to keep room for evidence
+	Records   bool   `json:"-"` // Pulse: the shards send increments
+	Reserves  bool   `json:"-"` // Pulse: those or escorts could fill the target, so it is to keep room for evidence
 
 	Retentions FormerRetentions `json:"-"` // Own and Pulse
 

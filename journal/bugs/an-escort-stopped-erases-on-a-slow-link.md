@@ -11,4 +11,7 @@ The overtaken shipment confirms nothing. If it lands, it is like a former leader
 
 **Cost.** Such a move is whole only if that upload or the increments arrive.
 
-**Test.** `TestErasesOvertakeAnEscortThatIsSlowToArrive`.
+**The same elsewhere.** Escorts filled a target without increments, which had no reserve: at 24 MB erases stopped after 214 moves of 100 KB. From floor 8 every target has one.
+And a key of escorts that could not be read stopped erases too. They now go without.
+
+**Tests.** `TestErasesOvertakeAnEscortThatIsSlowToArrive`, `TestATargetWithoutIncrementsKeepsRoomThatEscortsCannotFill` and `TestErasesGoOnThoughTheKeyOfEscortsCannotBeRead`.
