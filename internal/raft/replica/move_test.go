@@ -361,6 +361,9 @@ func TestMovesInSingleSteps(t *testing.T) {
 		TestADeposedLeaderConfirmsNoNewcomer, TestLeaderThatLeavesHoldsUpNoWrite, TestMoveToADeadNewcomerIsTakenBack, TestOldDiskAsksTheNewRoster,
 		TestForgetfulNewcomerWaitsIfItMayHaveVoted, TestReplicaIsNeverTwoRostersBehindItsLog, TestMessagesFromAnEarlierStintDoNotCount,
 		TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving, TestALiveVoterStaysIfTwoOthersHaveJustDied, TestASidelinedNodeNeedsBothVotersBesideALearner,
+		TestASidelineExcusesNoLearner, TestAnswersFromBeforeALeaderLeftDoNotCount, TestALeaderConfirmsANewcomerOnlyByLaterHeartbeats,
+		TestMoveOfAnIdleGroupOutlastsALostAcknowledgement, TestNewcomerThatForgetsItsSnapshotGetsAnother, TestLearnersTailSetsNoBound,
+		TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat, TestTwoOfFourAnswersEndNoRejoin,
 	} {
 		t.Run("", test)
 	}
