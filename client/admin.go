@@ -111,6 +111,15 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // RaiseFloor starts to raise a fleet's floor; a repeat reports on it. With evict,
 // leases below the version are not renewed.
 func (c *Client) RaiseFloor(ctx context.Context, fleet Fleet, version Version, evict bool) (*FloorStatus, error) {
+	if fleet == memory.StoreFleet && evict {
+		status, err := c.Status(ctx)
+		if err == nil {
+			err = status.CheckEviction(version)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	reply, err := c.control(ctx, wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: evict})
 	return reply.Floor, err
 }

@@ -173,6 +173,9 @@ const (
 	// AimedFindings has an erase seek a live record only where its name led in the era that it is aimed at.
 	AimedFindings = SteadyVersion
 
+	// GuardedEvictions is the first binary that, as the control leader, keeps an evicting raise apart from moves.
+	GuardedEvictions = SteadyVersion
+
 	// FingerprintedModels has a repeat name the same models as the first request.
 	FingerprintedModels = SteadyVersion
 

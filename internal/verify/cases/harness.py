@@ -158,10 +158,13 @@ class Cluster:
     def start(self, wait: bool = True) -> None:
         for node in self.addresses:
             self.start_node(node)
-        flags = [f"--listen=127.0.0.1:{self.port}", f"--nodes={self.seeds}", *self.gateway_flags]
-        self.gateway = self.spawn(f"gateway-{self.port}", [self.binary, "gateway", *flags])
+        self.start_gateway()
         if wait:
             until(self.serves)
+
+    def start_gateway(self) -> None:
+        flags = [f"--listen=127.0.0.1:{self.port}", f"--nodes={self.seeds}", *self.gateway_flags]
+        self.gateway = self.spawn(f"gateway-{self.port}", [self.binary, "gateway", *flags])
 
     def serves(self) -> bool:
         return self.attempt("/v1/owners/list", {"limit": 1000}).code == "ok"
