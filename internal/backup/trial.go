@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A Writable is a Bucket whose Check writes nothing.
+// A Writable is a Bucket whose Check does not do for a trial, since it writes nothing or takes long.
 type Writable interface {
 	// TryWrite leaves nothing behind, and needs no lineage.
 	TryWrite() error

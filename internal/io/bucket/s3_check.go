@@ -26,6 +26,15 @@ func (s *s3) Check() error {
 	return s.checkRaces()
 }
 
+// TryWrite implements backup.Writable. Check's races can take longer than a trial lasts.
+func (s *s3) TryWrite() error {
+	if err := s.checkVersioning(); err != nil {
+		return err
+	}
+	name := "probe-" + rand.Text()
+	return cmp.Or(s.Put(name, []byte("tried")), s.Delete(name))
+}
+
 // isVersion reports whether a delete would leave an object with this version id behind.
 func isVersion(id string) bool { return id != "" && id != "null" }
 

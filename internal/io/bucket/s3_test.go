@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
@@ -156,5 +157,23 @@ func TestAStoreThatLetsRacingWritesThroughIsRefused(t *testing.T) {
 				t.Errorf("with a gap after %s (streams: %v), the check gives %v", header, streams, err)
 			}
 		}
+	}
+}
+
+// A sound store may draw a race out for longer than a leader waits for its voters' trials.
+func TestATrialStagesNoRace(t *testing.T) {
+	var writes, deletes atomic.Int32
+	sound := racyHandler(`"%d"`, `"%d"`, "None", false)
+	store := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Method {
+		case http.MethodPut:
+			writes.Add(1)
+		case http.MethodDelete:
+			deletes.Add(1)
+		}
+		sound(w, r)
+	})
+	if err := backup.Try(store, &wire.Trial{Unused: true}); err != nil || writes.Load() != 1 || deletes.Load() != 1 {
+		t.Errorf("a trial takes %d writes and %d deletes, and gets %v", writes.Load(), deletes.Load(), err)
 	}
 }
