@@ -38,5 +38,6 @@ The former machine is held until it has heard C, whose mail then has it rejoin. 
 
 If the sponsor dies for good while B is down, and A returns, B serves only after `declare-lost` and 10 minutes. Before, a B that still had its witness served at once.
 That also meets an operator who stops all three in turn, and cannot start the last again, which is [an open bug](bugs/two-nodes-wait-for-a-stopped-sponsor.md). The simulator met it in one of the first 500 seeds, and now runs with tokens of 2.5 s.
+Those mostly lapse before an old disk is back, and only one of 120 seeds met a vouching. So a range of seeds has tokens of a minute, and no other fault. Of its first 24, 8 fail if any verdict vouches, and 5 if a sponsor vouches twice.
 
 A power loss, four nodes, and faults that come together [still wait](../docs/known-issues.md).

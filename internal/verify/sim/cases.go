@@ -25,7 +25,6 @@ const (
 	writesDropped          Case = "deaths that dropped unsynced writes"
 	forgetfulCaughtUp      Case = "old or empty disks that caught up"
 	absenteeSpared         Case = "rejoins without one member's answer"
-	sponsorVouched         Case = "its sponsor has vouched for the store"
 	stoppedByDisk          Case = "nodes stopped by a failed disk"
 	stoppedAsLost          Case = "nodes stopped as lost"
 	stoppedBelowFloor      Case = "nodes stopped below the store floor"
@@ -41,7 +40,7 @@ const (
 func required() []Case {
 	cases := []Case{
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, installResumed, digestsMatched, writesDropped,
-		forgetfulCaughtUp, absenteeSpared, sponsorVouched, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
+		forgetfulCaughtUp, absenteeSpared, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, leaderZoneSet, certificatesBarred, barRefused, shardMoved, controlMoved, zonesJudged, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, feedMetSplit, proofVerified,

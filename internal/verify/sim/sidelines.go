@@ -65,6 +65,7 @@ type plotting struct {
 	Plots     bool
 	OnlyPlots bool
 	Swaps     bool // see FirstSwappingSeed
+	Sponsors  bool // see FirstSponsoringSeed
 }
 
 func (p *profile) drawPlotting(d dice) {
