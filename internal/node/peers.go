@@ -152,7 +152,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.PurgeAskTopic, wire.RelayedPurgeTopic, wire.PurgeClaimTopic:
 		n.openPurge(from, letter, now)
 	case wire.SightAskTopic, wire.SightingTopic, wire.ShippedTopic, wire.ProbeAskTopic, wire.ProbedTopic,
-		wire.DeliveriesTopic, wire.DispatchTopic, wire.WitnessTopic, wire.KeysSavedTopic, wire.TrialAskTopic, wire.TrialTopic:
+		wire.DeliveriesTopic, wire.DispatchTopic, wire.FoundTopic, wire.KeysSavedTopic, wire.TrialAskTopic, wire.TrialTopic:
 		n.openSighting(from, letter, now)
 	case wire.TokenAskTopic, wire.TokenTopic, wire.VerdictAskTopic, wire.VerdictTopic:
 		decoded(letter, func(t *wire.Voucher) { n.openToken(from, letter.Topic, t, now) })

@@ -93,7 +93,7 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
 	case wire.DispatchTopic:
 		decoded(letter, func(sent *wire.Dispatch) { n.keeper.Corroborate(from, sent) })
-	case wire.WitnessTopic:
+	case wire.FoundTopic:
 		decoded(letter, func(said *wire.Dispatch) { n.keeper.TakeCorroboration(from, said, now) })
 	case wire.KeysSavedTopic:
 		if n.control != nil {

@@ -86,7 +86,7 @@ const (
 	SettlingTopic                       // Settling
 	DeliveriesTopic                     // Deliveries
 	DispatchTopic                       // Dispatch
-	WitnessTopic                        // Dispatch
+	FoundTopic                          // Dispatch
 	KeysSavedTopic                      // KeysSaved
 	TokenAskTopic                       // Voucher, empty
 	TokenTopic                          // Voucher

@@ -240,7 +240,7 @@ func (k *Keeper) Corroborate(from wire.NodeID, sent *wire.Dispatch) {
 		if w.looks--; err != nil {
 			return
 		}
-		k.node.Send(from, wire.WitnessTopic, 0, sent)
+		k.node.Send(from, wire.FoundTopic, 0, sent)
 		if sent.Again && !sent.Found {
 			k.node.Lapsed()
 		}
