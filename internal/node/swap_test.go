@@ -155,6 +155,24 @@ func TestAShardThatLosesEitherSideOfASwapIsRepaired(t *testing.T) {
 	}
 }
 
+// No repair can be ordered until they are declared.
+func TestAShardsLoggedSwapHoldsUpNoLossThatTheControlGroupWaitsFor(t *testing.T) {
+	h := newShardHandoff(t)
+	h.logSwap()
+	h.loses, h.losesFetch, h.lost = nil, nil, []*member{h.newcomer, h.others[0]}
+	h.newcomer.kill()
+	h.others[0].kill()
+	h.leaver.reboot()
+	h.wait(5 * time.Second)
+	h.mustDeclare(h.newcomer)
+	h.mustDeclare(h.others[0])
+	h.wait(5 * time.Second)
+	if repaired := h.repair(); len(repaired) != 1 {
+		t.Fatalf("it repairs %+v", repaired)
+	}
+	h.expect("kept", 1)
+}
+
 func TestAShardThatLosesALeaverAndItsNewcomerAmidTheirSwapNeedsNoRepair(t *testing.T) {
 	h := newShardHandoff(t)
 	h.commitSwap()

@@ -13,8 +13,10 @@ It does so only while the shard waits for the lost nodes, since voters that can 
 
 **Not chosen.** To hold every loss against the move's voters needs no logs. But two dead newcomers, for whom no swap will ever begin, could then never be declared, and rebooted voters would wait for them for ever.
 
-**The price.** Such a shard is now treated as if its swap were committed. So if both nodes are also voters of a control group that has rebooted, one of them must return, as for a shard at rest.
+**What failed.** The first fix held every group's logged swap against the loss. On real processes the shard's two lost nodes were mostly voters of the control group too, where a rebooted voter waited for them.
+Then `declare-lost` advised a repair, and the repair needed the control group. So a shard's logged swap holds up no loss that the control group waits for. That shard stops, and is repaired.
 
 **Left.** A node of store version 7 tells nothing of its log. For a silent voter only the latest order is known, and not one that it has overtaken.
 
-**Tests.** `TestADeclarationSparesTheVotersOfASwapThatIsOnlyLogged`, `TestADeclarationWaitsForASilentVoterThatMayHaveLoggedASwap`, `TestAShardThatLosesEitherSideOfASwapIsRepaired`.
+**Tests.** `TestADeclarationSparesTheVotersOfASwapThatIsOnlyLogged`, `TestADeclarationWaitsForASilentVoterThatMayHaveLoggedASwap`, `TestAShardThatLosesEitherSideOfASwapIsRepaired`,
+`TestAShardsLoggedSwapHoldsUpNoLossThatTheControlGroupWaitsFor`.

@@ -37,8 +37,12 @@ func Check(id wire.NodeID, others []wire.NodeID, cluster *wire.Map, replicas []w
 	for _, replica := range replicas {
 		held[replica.Group] = append(held[replica.Group], replica)
 	}
+	controlWaits := slices.ContainsFunc(held[wire.ControlGroup], func(r wire.GroupState) bool { return slices.Contains(r.WaitsFor, id) })
 	for _, group := range slices.Sorted(maps.Keys(held)) {
 		committed, next := Rosters(listed[group], held[group])
+		if controlWaits && group != wire.ControlGroup {
+			next = committed // a shard that stops can be repaired, but only once the control group serves
+		}
 		for _, roster := range []wire.Roster{committed, next} {
 			voters := roster.Voters
 			gone := slices.DeleteFunc(slices.Clone(voters), func(v wire.NodeID) bool { return v != id && !slices.Contains(others, v) })
