@@ -184,8 +184,13 @@ func (w *world) raiseStoreFloor() {
 	w.roll(w.fleet.version)
 	for i, m := range w.machines {
 		if m.binary < memory.StoreVersion && (i < w.Nodes-1 || w.lost != nil || w.oneIn(2)) {
-			m.binary = memory.StoreVersion
-			w.during(plannedRestart, func() bool { return w.restartGently(m) })
+			upgrade := func() {
+				m.binary = memory.StoreVersion
+				w.during(plannedRestart, func() bool { return w.restartGently(m) })
+			}
+			if w.inTurn(upgrade); m.binary < memory.StoreVersion { // the storm has ended first
+				upgrade()
+			}
 		}
 	}
 	w.storeRaiseAsked = true
