@@ -60,11 +60,27 @@ func beforeLeap(b Bucket, backup memory.Time, last pulse, present memory.Time) (
 	if first := slices.IndexFunc(last.Leaps, func(l wire.Leap) bool { return l.To > chosen }); first >= 0 {
 		until = min(until, last.Leaps[first].From.Add(soundAfterLeapBegins))
 	}
-	increments, err := b.List(incrementsPrefix(chosen, m.Stream))
-	if len(increments) == 0 || until < m.end() {
+	if found, err := hasIncrements(b, m.Stream, chosen, until); !found || until < m.end() {
 		return chosen, 0, err
 	}
 	return chosen, until, nil
+}
+
+// hasIncrements looks into each backup that began between two times, since they go to the latest, finished or not.
+func hasIncrements(b Bucket, stream uint64, from, until memory.Time) (bool, error) {
+	times, err := backupTimes(b)
+	if err != nil {
+		return false, err
+	}
+	for _, backup := range times {
+		if backup < from || backup > until {
+			continue
+		}
+		if names, err := b.List(incrementsPrefix(backup, stream)); len(names) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // leaptBy returns how far ahead the clocks can have been when they showed a time.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -162,6 +163,36 @@ func TestARestoreHasTheIncrementsThoughTheTargetHasHeardOfNoLeap(t *testing.T) {
 	c := newCluster(t, 1)
 	c.wait(time.Minute)
 	c.restoreFrom(target, lost.backups()[0].Time, dawn.Add(lost.now))
+	c.expect("since", 1)
+}
+
+// An unsealedTarget lets no backup end.
+type unsealedTarget struct{ directory }
+
+func (u unsealedTarget) Swap(name string, old, data []byte) error {
+	if strings.HasSuffix(name, "/manifest") {
+		return errors.New("the target is down")
+	}
+	return u.directory.Swap(name, old, data)
+}
+
+func TestARestoreAfterALeapHasTheIncrementsOfAnUnfinishedBackup(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	before := lost.backups()[0].Time
+	lost.bucket = unsealedTarget{target}
+	lost.call(wire.Call{Verb: wire.TakeBackup})
+	lost.wait(5 * time.Second)
+	lost.do(put("since", year))
+	lost.wait(3 * time.Second)
+	if kept := lost.backups(); len(kept) != 2 || kept[1].Complete {
+		t.Fatalf("the backups are %+v", kept)
+	}
+	lost.stopFor(month)
+	lost.wait(5 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(time.Minute)
+	c.restoreFrom(target, before, dawn.Add(lost.now))
 	c.expect("since", 1)
 }
 
