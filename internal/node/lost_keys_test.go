@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -159,6 +160,25 @@ func TestTheRetryOfALostTouchUndoesNoShortenedDeadline(t *testing.T) {
 				t.Errorf("the retry gets %q", code)
 			}
 		})
+	}
+}
+
+func TestTheRetryOfALostRenewalUndoesNoShortenedDeadline(t *testing.T) {
+	if openbug.Reproduces(t, "has moved the deadline") {
+		return
+	}
+	w := newWreck(t, saving("k"))
+	renew := w.retriable(renewing("k"))
+	var shortened memory.Time
+	w.loseAfter(func() {
+		w.mustPass(renew())
+		shortened = w.do(touchFor("k", time.Minute)).ExpiresAt
+	})
+	w.repair()
+	w.wait(wire.DefaultNotAfter)
+	code := renew()
+	if later := w.deadlineOf(&wire.Response{Results: []wire.Result{w.do(get("k"))}}).Sub(shortened); later != 0 {
+		t.Errorf("the retry gets %q, and has moved the deadline by %v", code, later)
 	}
 }
 
