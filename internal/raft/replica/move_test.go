@@ -320,9 +320,15 @@ func TestCandidateThatHasBecomeTheLearnerIsNotElected(t *testing.T) {
 
 // That one would hand the group back, before the move could take a step.
 func TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving(t *testing.T) {
+	frailLeaderMoves(t, memory.JointSwaps-1)
+	frailLeaderMoves(t, memory.JointSwaps)
+}
+
+func frailLeaderMoves(t *testing.T, fence memory.Version) {
 	// Only in an odd roster does a new leader wait before its step.
 	for _, from := range [][]wire.NodeID{voters, {1, 2, 3, 4, 5}} {
 		g := newGroup(t)
+		g.fence = fence
 		g.order(from...)
 		g.finish()
 		g.order(4, 2, 3)
