@@ -49,9 +49,9 @@ type Request struct {
 	HeldBack *time.Duration
 
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
-	// DropsReplyOver, if set, is the largest frame that its sender takes for a request that writes. A larger one ends
-	// the call with wire.ReplyTooLarge, though its writes have applied.
-	DropsReplyOver int
+	// TakesReply, if set, reports on any goroutine whether its sender has room for a frame. If not, the call
+	// ends with wire.ReplyTooLarge, though its writes have applied.
+	TakesReply func(bytes int) bool
 
 	// Joined marks the reads of several callers. A node's refusal may be due to just one, so it ends them with ErrGoAlone.
 	Joined bool
@@ -127,12 +127,12 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 	return c
 }
 
-// DropsReplyOver returns that of the call's Request, or zero.
-func (c *Call) DropsReplyOver() int {
+// TakesReply returns that of the call's Request, or nil.
+func (c *Call) TakesReply() func(bytes int) bool {
 	if j, data := c.job.(*dataJob); data {
-		return j.DropsReplyOver
+		return j.TakesReply
 	}
-	return 0
+	return nil
 }
 
 // scans reports whether the operation may have to look at all of an owner's rows.

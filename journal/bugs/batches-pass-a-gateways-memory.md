@@ -19,7 +19,7 @@ With the fix, and on two cores beside ten busy loops, four of the kinds peaked a
 **Cost.** A second trip, and those reads' rate, where many such batches are under way.
 
 **Mended later.** A memory can grow between those reads and the batch, and the node then sends it whatever its size. A gateway with room for 8 KiB took replies of 100 KB; its peak was not measured.
-Now the gateway passes over a reply of more than twice its trial's size, unread, and repeats the batch with more room under the same idempotency key. That needs no new form on the wire.
+Now the gateway passes over a reply of more than twice its trial's size, unread, [if no room for it is free](a-batch-loses-a-memory-that-has-grown.md), and repeats the batch with more room under the same idempotency key. That needs no new form on the wire.
 The cost is that of any repeat: a read that the batch's own writes have changed fails, and if there is no room the outcome is `outcome_unknown`.
 `TestABatchTakesNoReplyWithoutRoomThoughItsMemoryGrows` passes. Its rounds now overlap, since each ends with a wait of 3 s for room.
 

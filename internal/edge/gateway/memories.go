@@ -173,7 +173,9 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	for i, op := range body.Operations {
 		operations[i] = c.operation(body.Owner, op)
 	}
-	batch, err := c.sendBatch(ctx, body.Owner, operations, c.readPacked, c.keepToRoom, client.Guarded(guardOf(body.Guard)))
+	keepToRoom, ended := c.keepToRoom()
+	batch, err := c.sendBatch(ctx, body.Owner, operations, c.readPacked, keepToRoom, client.Guarded(guardOf(body.Guard)))
+	ended()
 	if batch.Results != nil {
 		err = nil // a read that has failed says so in its own result
 	}

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -15,7 +17,7 @@ import (
 
 // A batch that reads and writes cannot be made again with more room, since its writes may change what it
 // has read. So it has room for the largest reply that it could get, or else tries its reads alone first.
-// If its memories have far outgrown that room by the time it runs, its reply is dropped, and it is repeated with more.
+// If its memories have far outgrown that room by the time it runs, and no more is free, its reply is dropped and it is repeated.
 
 // expectWorst reports whether the request is such a batch, and has got that much room.
 func (c *call) expectWorst(body any, records int) (entered bool) {
@@ -59,11 +61,44 @@ func (c *call) tryReads(ctx context.Context, body *api.Batch) error {
 // resultBytes is more than an operation's result takes without its records.
 const resultBytes = 512
 
-// keepToRoom is a batch's option. It allows twice what the trial did, since a repeat loses the reads that its own writes have changed.
-func (c *call) keepToRoom(r *session.Request) {
-	if c.room.unsized && c.room.step+1 < len(replySizes) {
-		r.DropsReplyOver = 2*c.maxReplyBytes() + resultBytes*len(r.Ops)
+// keepToRoom returns a batch's option, and what to call once the batch has ended. A reply may have twice what the trial
+// allowed, or more if room for it is free: a repeat would lose the reads that its own writes have changed.
+func (c *call) keepToRoom() (option client.CallOption, end func()) {
+	if !c.room.unsized || c.room.step+1 == len(replySizes) {
+		return func(*session.Request) {}, func() {}
 	}
+	var mu sync.Mutex // the reply comes on another goroutine, and may come after the end
+	most, ended := 2*c.maxReplyBytes(), false
+	option = func(r *session.Request) {
+		results := resultBytes * len(r.Ops)
+		r.TakesReply = func(bytes int) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return bytes <= most+results || !ended && c.room.grow(bytes)
+		}
+	}
+	return option, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		ended = true
+	}
+}
+
+// growRoom takes what a repeat would, but does not wait.
+func (g *gateway) growRoom(w http.ResponseWriter, c *call, bytes int) bool {
+	room := &c.room
+	if room.lean {
+		var entered bool
+		if room.ticket, entered = g.gates.replies.TryEnter(c.demand.work(admit.Read, room.cost)); !entered {
+			return false
+		}
+		room.lean = false
+	}
+	if !g.makeRoom(w, room, bytes, 0) {
+		room.bytes = 0
+		return false
+	}
+	return true
 }
 
 // sendBatch waits if a trial has used up the key's rate. Otherwise each repeat would be refused after its own trial.

@@ -78,27 +78,44 @@ func TestABatchThatHasWrittenKeepsItsReadsThoughLargeRepliesHaveNoRoom(t *testin
 
 func TestABatchWhoseMemoryHasGrownSinceItsTrialWritesOnceAndGetsItsReads(t *testing.T) {
 	t.Parallel()
-	g, ctx, large := newInner(t), devtest.Context(t), strings.Repeat("x", 900_000)
+	g := newInner(t)
+	all := g.replies.Take(smallGatewayBytes, 0, nil)
+	g.readsGrown(`{"put": {"key": "new", "value": 1, "ttl_seconds": 3600, "if_revision": 0}}`, false, 2, all.Release)
+}
+
+func TestABatchThatErasesAMemoryWhichHasGrownShowsItWhileThereIsRoom(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	for _, lean := range []bool{false, true} {
+		g.readsGrown(`{"erase": {"scope": "key", "namespace": [], "key": "grown"}}`, lean, 1, func() {})
+	}
+}
+
+// readsGrown makes a batch of a get and a write, which has room only for a small reply.
+func (g inner) readsGrown(write string, lean bool, sends int, afterSend func()) {
+	ctx, large := devtest.Context(g.t), strings.Repeat("x", 900_000)
 	g.serves(api.PathPut, fmt.Sprintf(`{"owner": "few", "key": "grown", "value": %q, "ttl_seconds": 3600}`, large))
 	var body api.Batch
-	if err := api.Decode([]byte(`{"owner": "few", "operations": [{"get": {"key": "grown"}}, {"put": {"key": "new", "value": 1, "ttl_seconds": 3600, "if_revision": 0}}]}`), &body); err != nil {
-		t.Fatal(err)
+	if err := api.Decode([]byte(`{"owner": "few", "operations": [{"get": {"key": "grown"}}, `+write+`]}`), &body); err != nil {
+		g.t.Fatal(err)
 	}
 	// A call that has written makes no trial, which stands in for one that came before the growth.
 	c := &call{desk: desks.Get().(*desk), doors: &g.Doors, gates: g.gates, client: g.client, wrote: true}
-	c.room.unsized = true
+	c.demand = demand{deadline: math.MaxInt64, owner: memory.Hash{1}}
+	c.room.unsized, c.room.lean = true, lean
 	defer c.room.release()
 	sent := 0
 	reply, err := g.inRoom(ctx, httptest.NewRecorder(), c, func() (any, error) {
 		sent++
+		defer afterSend()
 		return c.batch(ctx, &body)
 	})
-	if err != nil || sent != 2 || c.room.bytes < len(large) {
-		t.Fatalf("it was sent %d times, has room for %d bytes, and got %v", sent, c.room.bytes, err)
+	if err != nil || sent != sends || c.room.share == nil || c.room.bytes < len(large) {
+		g.t.Fatalf("it was sent %d times, has room for %d bytes, and got %v", sent, c.room.bytes, err)
 	}
 	var encoded bytes.Buffer
 	if c.desk.encode(&encoded, reply); !strings.Contains(encoded.String(), large) {
-		t.Errorf("the reply is %.300s", &encoded)
+		g.t.Errorf("the reply is %.300s", &encoded)
 	}
 }
 

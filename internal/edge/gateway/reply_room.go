@@ -44,6 +44,7 @@ type replyRoom struct {
 	step  int // in replySizes
 	bytes int
 	share *ration.Share
+	grow  func(bytes int) bool // if it is unsized
 
 	evicted atomic.Bool // its bytes have been given to another
 }
@@ -98,6 +99,9 @@ func (c *call) maxReplyBytes() int {
 
 // inRoom runs a call, and again with more room for as long as its reply needs it.
 func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
+	if c.room.unsized {
+		c.room.grow = func(bytes int) bool { return g.growRoom(w, c, bytes) }
+	}
 	for room := &c.room; ; {
 		brake.Wait()
 		c.validity, c.rechecks = nil, nil

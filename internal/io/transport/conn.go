@@ -49,7 +49,7 @@ type conn struct {
 	mailed           bool    // so it is always read, to notice its end before a frame is lost
 	queued           *[]byte // from buffers, or nil
 	pending          map[uint64]func([]byte, error)
-	bounds           map[uint64]int // of the pending calls of a Bounded
+	bounds           map[uint64]func(int) bool // of the pending calls of a Bounded
 	lastCall         uint64
 	written          uint64              // no call above it has left
 	failure          error               // once it has ended
@@ -60,7 +60,7 @@ type conn struct {
 func newConn(company *Company, end context.CancelCauseFunc) *conn {
 	c := &conn{
 		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		writing: true, reading: true, pending: map[uint64]func([]byte, error){}, bounds: map[uint64]int{},
+		writing: true, reading: true, pending: map[uint64]func([]byte, error){}, bounds: map[uint64]func(int) bool{},
 	}
 	c.replies.unwanted = c.unwanted
 	return c
@@ -73,8 +73,8 @@ func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 		c.mu.Unlock()
 		return err
 	}
-	if w != nil && w.mostBytes > 0 {
-		c.bounds[c.lastCall] = w.mostBytes
+	if w != nil && w.takes != nil {
+		c.bounds[c.lastCall] = w.takes
 	}
 	write, read, overlaps := !c.writing, !c.reading, len(c.pending) > 1
 	c.writing, c.reading = true, true

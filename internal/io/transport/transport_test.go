@@ -206,7 +206,7 @@ func TestAReplyPastItsBoundIsDroppedAndTheNextArrives(t *testing.T) {
 	pool := newPool(t)
 	for _, size := range []int{1000, 1001, 4 << 20, 999} {
 		done := make(chan result, 1)
-		Bounded{pool, 1000}.Send(address, make([]byte, size), func(reply []byte, err error) { done <- result{reply, err} })
+		Bounded{pool, func(bytes int) bool { return bytes <= 1000 }}.Send(address, make([]byte, size), func(reply []byte, err error) { done <- result{reply, err} })
 		r := <-done
 		if dropped := bytes.Contains(r.reply, []byte(errDropped.Message)); r.err != nil || dropped != (size > 1000) || !dropped && len(r.reply) != size {
 			t.Errorf("for %d bytes it got %d: %v", size, len(r.reply), r.err)
