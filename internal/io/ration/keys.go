@@ -29,7 +29,6 @@ func (s *Share) Vouch(key string) (yields bool) {
 	s.key = key
 	r.countKey(s.key, 1)
 	s.setKnown(true)
-	defer func() { s.noteOrigin(yields) }()
 	if key == "" || !r.crowded.Load() {
 		return false
 	}

@@ -1,7 +1,6 @@
 package ration_test
 
 import (
-	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -81,34 +80,5 @@ func TestNoBurstOfOneKeysRequestsShutsOutANewcomer(t *testing.T) {
 		default:
 			requests.Go(func() { s.Vouch("noisy") })
 		}
-	}
-}
-
-func TestAKeyThatDialsAgainAndAgainGetsFewHandshakesAndKeepsOutNoOther(t *testing.T) {
-	const size, dials = 960, 20_000
-	room, noisy, elsewhere := ration.NewRoom(size), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
-	handshakes := func(from netip.Addr, key string, dials int) (count int) {
-		for range dials {
-			if s := room.TakeForHandshake(from, func() {}); s != nil {
-				if count++; s.Vouch(key) || key != "noisy" {
-					s.Release()
-				}
-			}
-		}
-		return count
-	}
-	began := time.Now()
-	got := handshakes(noisy, "noisy", dials)
-	if most := size + size/8*(1+time.Since(began).Seconds()); got < size*6/7 || float64(got) > most {
-		t.Fatalf("%d dials of one key took %d handshakes", dials, got)
-	}
-	if got := handshakes(elsewhere, "quiet", 100); got != 100 {
-		t.Errorf("another address got %d handshakes of 100", got)
-	}
-	for handshakes(noisy, "neighbour", 1) == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	if got := handshakes(noisy, "neighbour", 200); got != 200 {
-		t.Errorf("a second key at the same address got %d handshakes of 200", got)
 	}
 }

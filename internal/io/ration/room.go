@@ -5,7 +5,6 @@ package ration
 import (
 	"container/list"
 	"context"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,12 +39,11 @@ type Room struct {
 	byKey     map[string]int // how many shares each API key has
 	keyed     int            // the sum of those
 	crowded   atomic.Bool    // see Vouch
-	origins   map[netip.Addr]*origin
 }
 
 // NewRoom returns an empty Room.
 func NewRoom(size int64) *Room {
-	return &Room{size: size, free: size, shares: map[*Share]struct{}{}, byKey: map[string]int{}, origins: map[netip.Addr]*origin{}}
+	return &Room{size: size, free: size, shares: map[*Share]struct{}{}, byKey: map[string]int{}}
 }
 
 // A Share is a part of a Room. A nil Share holds nothing.
@@ -58,8 +56,7 @@ type Share struct {
 
 	strangerSince  atomic.Int64 // likewise; zero unless it is among the strangers
 	amongStrangers *list.Element
-	key            string     // of its last request
-	from           netip.Addr // if it took a handshake
+	key            string // of its last request
 }
 
 // Take returns a share, or nil if there is no room within patience. More than
@@ -146,7 +143,6 @@ func Patrol(ctx context.Context, rooms ...*Room) {
 func (r *Room) Expire(now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgetOrigins(now)
 	for s := range r.shares {
 		if until := time.Duration(s.until.Load()); until != 0 && until < now {
 			r.remove(s)

@@ -17,12 +17,6 @@ var shareBugs = []bug{
 		test:    test{"io/ration", "TestInACrowdOnlyTheKeysThatHoldMostYield"},
 	},
 	{
-		name: "every-redial-takes-a-handshake", promise: check.Available,
-		mistake: "A key that has filled a gateway is let in again and again.",
-		edits:   []edit{{"io/ration/redials.go", `o.paidUntil > now+time.Second`, `false`}},
-		test:    test{"io/ration", "TestAKeyThatDialsAgainAndAgainGetsFewHandshakesAndKeepsOutNoOther"},
-	},
-	{
 		name: "the-first-founder-waits-for-its-hail", promise: check.Available,
 		mistake: "Among many silent members, an emptied first founder may miss its hail, and found a second cluster.",
 		edits:   []edit{{"node/peers/addresses.go", `silent[hailedAlways:]`, `silent`}},
