@@ -196,7 +196,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if errors.Is(err, node.ErrDeclaredLost) {
 		return usageError{err} // so that a supervisor does not start it again
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, join.ErrDisplaced) {
+	if cause := context.Cause(ctx); errors.Is(cause, join.ErrDisplaced) || errors.Is(cause, join.ErrTwin) {
 		return cause
 	}
 	return err

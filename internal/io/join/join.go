@@ -65,6 +65,9 @@ type Membership struct {
 // ErrDisplaced stops a node that has started on a disk which it had no way to know for old.
 var ErrDisplaced = errors.New("this node's id has since run from another directory; start it again, and it takes its place back and catches up")
 
+// ErrTwin refuses a node whose id another process has, or stops it if that shows only once it runs.
+var ErrTwin = errors.New("stop it first, or join from an empty directory without --id")
+
 func membershipFile(dir string) string { return filepath.Join(dir, "member.json") }
 
 // Take returns the node's membership, and asks the cluster for one if the directory has
@@ -107,13 +110,22 @@ func Take(ctx context.Context, cfg Config) (*Membership, error) {
 	return membership, membership.save(cfg.Dir)
 }
 
+// keepAnnouncing looks on for a while after it has taken a place, since a twin's claim may have been under way too.
 func (s *Membership) keepAnnouncing(ctx context.Context, cfg Config) {
+	looks := int(2 * firstTry / laterTry)
 	for s.running = true; ctx.Err() == nil; time.Sleep(laterTry) {
-		err := s.announce(ctx, cfg, firstTry)
-		if errors.Is(err, ErrDisplaced) {
+		switch err := s.announce(ctx, cfg, firstTry); {
+		case errors.Is(err, ErrDisplaced), errors.Is(err, ErrTwin) && s.FormerDisk:
 			cfg.Stop(err)
-		}
-		if !passing(err) {
+			return
+		case err == nil:
+			if looks--; looks < 0 || !s.FormerDisk {
+				return
+			}
+		case !passing(err):
+			if ctx.Err() == nil {
+				cfg.Logger.Warn("the cluster's map may not have this node's address", "cause", err)
+			}
 			return
 		}
 	}
@@ -237,7 +249,7 @@ func (s *Membership) refuseTwin(ctx context.Context, cfg Config, self wire.Membe
 			continue
 		}
 		if state, err := cfg.Cluster.Node(ctx, member.Address); err == nil && state.Node == self.ID {
-			return fmt.Errorf("node %d is running at %s; stop it first, or join from an empty directory without --id", self.ID, member.Address)
+			return fmt.Errorf("node %d is running at %s; %w", self.ID, member.Address, ErrTwin)
 		}
 	}
 	return nil

@@ -54,3 +54,15 @@ def test_a_node_takes_its_place_on_a_new_machine_beside_a_reboot() -> None:
     promise(within(60, c.serves), "node 3 waits for the control group, which waits for node 3")
     promise(within(30, lambda: c.node_status(3)["address"] != former), "the map never gets its address")
     promise(c.node_status(3).get("former_disk"), "no receipt waits for its former disk")
+
+
+def test_of_two_that_take_one_place_without_a_control_group_one_stops() -> None:
+    c = Cluster(nodes=3)
+    for node in (3, 2):
+        end(c.nodes[node], signal.SIGKILL)
+    until(lambda: not c.serves())
+    for twin in (4, 5):
+        c.join(twin, "--id=3")
+        until(lambda: (c.folder(twin) / "store").exists())  # noqa: B023
+    c.start_node(2)
+    promise(within(60, lambda: any(c.nodes[twin].poll() for twin in (4, 5))), "two processes run as node 3")
