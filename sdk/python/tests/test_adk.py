@@ -518,7 +518,6 @@ async def test_a_turn_saves_no_memory_in_another_app_after_a_clearing(lethe, oth
         await adk.memory.add_memory(app_name="clinic", user_id=trip.user_id, memories=[entry(SECRET)])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its first append makes a read a turn")
 @on_a_loop
 async def test_a_turn_holds_a_session_that_it_reads_before_its_first_event(lethe, other, owner):
     """As a plugin's on_user_message_callback does."""
@@ -531,6 +530,73 @@ async def test_a_turn_holds_a_session_that_it_reads_before_its_first_event(lethe
     await without_context(adk.sessions.delete_session(**adk.user, session_id="health"))
     with pytest.raises(StaleSessionError):
         await adk.say(trip, title)
+
+
+@pytest.mark.parametrize("deleter", ["another", "turn"])
+@pytest.mark.parametrize("app", ["app", "clinic"])
+@pytest.mark.parametrize("read", ["get", "list", "gather"])
+def test_it_does_so_among_many_sessions_and_may_delete_that_one(endpoint, other, owner, read, app, deleter):
+    from google.adk.errors import StaleSessionError
+
+    async def turn(lethe, _, owner):
+        adk, theirs = Adk(lethe, owner), Adk(lethe, owner)
+        theirs.user["app_name"] = app
+        await without_context(theirs.create("health", title=SECRET))
+        kept = [await adk.create(f"before {i}") for i in range(10)]
+        trip = await adk.create()
+        kept += [await adk.create(f"after {i}") for i in range(10)]
+        reads = {
+            "get": lambda: theirs.get("health"),
+            "list": lambda: theirs.sessions.list_sessions(**theirs.user),
+            "gather": lambda: asyncio.gather(theirs.get("health")),
+        }
+        assert SECRET in str(await reads[read]())
+        await adk.say(kept[-1], "A turn has begun")
+        delete = theirs.sessions.delete_session(**theirs.user, session_id="health")
+        await (delete if deleter == "turn" else without_context(delete))
+        with nullcontext() if deleter == "turn" else pytest.raises(StaleSessionError):
+            await adk.say(trip, SECRET)
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
+@pytest.mark.parametrize("deleter", ["another", "turn"])
+@pytest.mark.parametrize("has_begun", [False, True])
+@pytest.mark.parametrize("app", ["app", "clinic"])
+def test_a_turn_may_delete_a_memory_that_it_has_recalled_elsewhere(endpoint, other, owner, app, has_begun, deleter):
+    from google.adk.errors import StaleSessionError
+
+    async def turn(lethe, _, owner):
+        adk, theirs = Adk(lethe, owner), Adk(lethe, owner)
+        theirs.user["app_name"] = app
+
+        async def earlier():
+            event = await theirs.say(session := await theirs.create("health"), SECRET)
+            await theirs.memory.add_session_to_memory(session)
+            return event.id
+
+        id, trip = await without_context(earlier()), await adk.create()
+        if has_begun:
+            await adk.say(trip, "Forget my health")
+        await theirs.get("health")
+        assert await theirs.recall(SECRET)
+        delete = theirs.memory.delete_memory(**theirs.user, memory_id=id)
+        await (delete if deleter == "turn" else without_context(delete))
+        with nullcontext() if deleter == "turn" else pytest.raises(StaleSessionError):
+            await adk.say(trip, "It is gone")
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_job_remembers_the_sessions_that_it_has_read_though_one_is_deleted(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    for id in "trip", "health":
+        await adk.say(await adk.create(id), f"My {id}")
+    trip, _health = await adk.get(), await adk.get("health")
+    await without_context(adk.sessions.delete_session(**adk.user, session_id="health"))
+    await adk.memory.add_session_to_memory(trip)
+    assert await adk.recall("trip") == ["My trip"]
 
 
 @on_a_loop

@@ -82,13 +82,13 @@ class Log:
     def read(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[T]:
         """Reads and holds so many of the latest messages, and all that some other lists find."""
         view, result = yield from self.peek(limit, build, others)
-        self.hold_for(self.work, view)
+        self.work.hold(view.found, self.records_in(view))
         return result
 
-    def hold_for(self, work: Work, view: View) -> None:
-        """Puts all that a read has found under a guard of the same owner."""
+    def records_in(self, view: View) -> list[tuple[Name, int, Kind]]:
+        """Gives all that a read has found, as a guard holds it."""
         messages = [((self.namespace, each.key), each.revision) for each in view.messages]
-        self._hold(view, [*messages, *((name_of(each), each.revision) for each in view.others)], work)
+        return self._with_head(view, [*messages, *((name_of(each), each.revision) for each in view.others)])
 
     def messages(self, limit: int | None) -> Plan[list[Any]]:
         return self.read(limit, lambda view: [each.content for each in view.messages])
@@ -199,10 +199,13 @@ class Log:
         self.head = view.head
         return view, result
 
-    def _hold(self, view: View, records: Sequence[tuple[Name, int]], work: Work | None = None) -> None:
+    def _hold(self, view: View, records: Sequence[tuple[Name, int]]) -> None:
+        self.work.hold(view.found, self._with_head(view, records))
+
+    def _with_head(self, view: View, records: Sequence[tuple[Name, int]]) -> list[tuple[Name, int, Kind]]:
         """The head is held too, so that the clear of an empty thread counts."""
         held = [*records, ((self.namespace, HEAD), view.head.revision)]
-        (work or self.work).hold(view.found, [(name, revision, Kind.SOURCELESS) for name, revision in held])
+        return [(name, revision, Kind.SOURCELESS) for name, revision in held]
 
 
 def _number(limit: int | None) -> int:

@@ -153,6 +153,11 @@ class Work:
         self._held.erased(erased.epoch, namespace)
         self._guard.forget(self.owner, namespace)
 
+    def excuse_key(self, erased: Erased, op: EraseKey) -> None:
+        """Likewise for that of a key."""
+        self._held.erased(erased.epoch, *name_of(op))
+        self._guard.note(self.owner, op, erased)
+
     def _with_lifetime(self, op: Operation) -> Operation:
         if not isinstance(op, Put) or op.ttl is not None or op.expires_at or op.keep_until_erased:
             return op

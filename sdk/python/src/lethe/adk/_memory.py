@@ -94,18 +94,20 @@ class LetheMemoryService(BaseMemoryService):
         search = Search(_memories(app_name), query=_whole(query[:QUERY_CHARACTERS]))  # it may be a user's whole message
         [page] = await work.arun(work.batch([search]), writes=False)
         for visit in self._callers_beside(work, app_name, user_id):
-            with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
-                visit.log.work.hold_memories(page, page.memories)
+            visit.note(lambda turn: turn.log.work.hold_memories(page, page.memories))
         return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
 
     async def delete_memory(self, *, app_name: str, user_id: str, memory_id: str | None = None) -> None:
         if not memory_id:
             return
-        work = self._work(app_name, user_id)
+        work, erase = self._work(app_name, user_id), EraseKey(_memories(app_name), memory_id)
+        turns = [turn for turn in self._sessions._known_turns(app_name, user_id) if turn.log.work is not work]
         try:
             await work.arun(_deleted.mark(work, app_name, memory_id), writes=True)
         finally:  # an erase may work where a put does not, as on a full disk
-            await work.arun(work.batch([EraseKey(_memories(app_name), memory_id)]), writes=True)
+            [erased] = await work.arun(work.batch([erase]), writes=True)
+            for turn in turns:  # one may delete a memory that it has recalled, and go on
+                turn.note(lambda turn: turn.log.work.excuse_key(erased, erase))
 
     def _current(self, app_name: str, user_id: str) -> Visit | None:
         visit = current.get()
@@ -113,13 +115,15 @@ class LetheMemoryService(BaseMemoryService):
 
     def _work(self, app_name: str, user_id: str) -> Work:
         """That of the turn which calls, so that what it recalls is under its session's guard."""
-        visit = self._current(app_name, user_id)
-        return visit.log.work if visit else self._sessions._work(app_name, user_id)
+        if not (visit := self._current(app_name, user_id)):
+            return self._sessions._work(app_name, user_id)
+        visit.catch_up()
+        return visit.log.work
 
     def _callers_beside(self, work: Work, app_name: str, user_id: str) -> list[Visit]:
         callers = possible_callers(lambda visit: self._sessions._is_for(visit, app_name, user_id))
-        callers += self._sessions._turns_elsewhere(app_name, user_id)
-        return [visit for visit in callers if visit.log.work is not work]
+        callers += self._sessions._known_turns(app_name, user_id)
+        return [visit for visit in dict.fromkeys(callers) if visit.log.work is not work]
 
     async def _save(self, work: Work, app_name: str, user_id: str, plan: Callable[[list[Work]], Plan[None]]) -> None:
         """Carries out the plan under the guard of every turn that may have made the call."""
@@ -159,6 +163,8 @@ class LetheMemoryService(BaseMemoryService):
         apply = partial(self._apply, visit, changes, rewound_turns, metadata)
         # The session's own guard covers the events that it has, whoever calls.
         are_stored = all(event.id in visit.keys for event in events)
+        if not are_stored:
+            visit.catch_up()
         await self._save(visit.log.work, visit.app_name, user_id, lambda turns: apply([] if are_stored else turns))
 
     def _apply(

@@ -4,7 +4,6 @@ import string
 import time
 import uuid
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 
@@ -24,10 +23,10 @@ from .._errors import (
     RevisionMismatchError,
     StaleEpochError,
 )
-from .._guard.notes import Labels, name_of
+from .._guard.notes import Labels, Name, name_of
 from .._json import Json
 from .._operations import Get, List
-from .._results import Memory
+from .._results import Found, Memory
 from .._session import Plan
 from .._user.held import Kind
 from .._user.layout import HEAD
@@ -46,8 +45,10 @@ from ._visits import (
     note_append,
     note_read,
     possible_readers,
+    share,
     stale,
     times_in,
+    waiting_visits,
 )
 
 _APP_USER = "adk-app:"  # before an app's name, it stands in for the user whose owner has the app's state
@@ -118,10 +119,7 @@ class LetheSessionService(BaseSessionService):
                 if head.key == HEAD and head.namespace[:-1] == (*root, "messages"):
                     state = shared | _state.in_records(records.get(_state.own(head.namespace), ()))
                     sessions.append(_session(app_name, user_id, head.namespace[-1], state, head))
-                    for turn in turns:
-                        turn.looked_at.add(head.namespace)
-                        with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
-                            turn.log.work.hold(snapshot.found, [(name_of(head), head.revision, Kind.SOURCELESS)])
+                    _share(turns, head.namespace, snapshot.found, [(name_of(head), head.revision, Kind.SOURCELESS)])
             return ListSessionsResponse(sessions=sorted(sessions, key=lambda each: (each.last_update_time, each.id)))
 
         owner, heads_and_state = self._owner(app_name, user_id), List(root, order="key", start="-", end=".")
@@ -131,11 +129,16 @@ class LetheSessionService(BaseSessionService):
 
     async def delete_session(self, *, app_name: str, user_id: str, session_id: str) -> None:
         visit = self._visit(app_name, user_id, session_id.strip() or " ")
-        turns = [turn for turn in self._turns_beside(visit, user_id) if is_known(turn)]
+        namespace, turns = visit.log.namespace, self._known_turns(app_name, user_id)
         erased = await self._client._arun(visit.log.clear())
-        for turn in turns:  # one may delete a session that it has looked at, and go on
-            if visit.log.namespace in turn.looked_at:
-                turn.log.work.excuse(erased, visit.log.namespace)
+
+        def excuse(turn: Visit) -> None:
+            """One may delete another session that it has looked at, and go on."""
+            if namespace in turn.looked_at and namespace != turn.log.namespace:
+                turn.log.work.excuse(erased, namespace)
+
+        for turn in turns:
+            turn.note(excuse)
 
     async def get_user_state(self, *, app_name: str, user_id: str) -> dict[str, Any]:
         state = await self._client._arun(_state.read_shared(self._client, self._owner(app_name, user_id), app_name))
@@ -173,15 +176,17 @@ class LetheSessionService(BaseSessionService):
     def _turns_beside(self, visit: Visit, user_id: str) -> list[Visit]:
         """Gives those of the user's other sessions that may be making this call."""
         turns = possible_readers(lambda turn: self._is_for(turn, visit.app_name, user_id))
-        return [turn for turn in turns if turn.log.id != visit.log.id] + self._turns_elsewhere(visit.app_name, user_id)
+        turns += self._known_turns(visit.app_name, user_id)
+        return [turn for turn in dict.fromkeys(turns) if turn.log.namespace != visit.log.namespace]
 
     def _known_turns(self, app_name: str, user_id: str) -> list[Visit]:
-        """Gives those that this task has taken part in, of any app that keeps the user with the same owner."""
+        """Gives those that this task has taken part in or may yet, of any app that keeps the user with that owner."""
         ours = self._client, self._owner(app_name, user_id)
-        return possible_readers(lambda turn: is_known(turn) and (turn.log.work.client, turn.log.work.owner) == ours)
 
-    def _turns_elsewhere(self, app_name: str, user_id: str) -> list[Visit]:
-        return [turn for turn in self._known_turns(app_name, user_id) if turn.app_name != app_name]
+        def is_ours(turn: Visit) -> bool:
+            return (turn.log.work.client, turn.log.work.owner) == ours
+
+        return [*possible_readers(lambda turn: is_known(turn) and is_ours(turn)), *filter(is_ours, waiting_visits())]
 
     async def _read(
         self, visit: Visit, user_id: str, config: GetSessionConfig, turns: Sequence[Visit] = ()
@@ -194,10 +199,8 @@ class LetheSessionService(BaseSessionService):
             if not (head := view.found.memory):
                 return None
             visit.user_deadline.see(view.others)
-            for turn in turns:
-                turn.looked_at.add(log.namespace)
-                with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
-                    log.hold_for(turn.log.work, view)
+            if turns:
+                _share(turns, log.namespace, view.found, log.records_in(view))
             visit.created, visit.keys = times_in(head).created, keys_in(view)
             session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head)
             events = [each.content for each in view.messages if since is None or each.content["timestamp"] >= since]
@@ -254,6 +257,14 @@ class LetheSessionService(BaseSessionService):
                 await self._client._arun(_calls.batch(self._client, self._app_owner(app_name), puts))
         except LetheError as cause:
             raise OutcomeUnknownError(f'the session was saved, but its "app:" state may not be: {cause}') from cause
+
+
+def _share(turns: Sequence[Visit], session: Labels, found: Found, records: list[tuple[Name, int, Kind]]) -> None:
+    def hold(turn: Visit) -> None:
+        turn.looked_at.add(session)
+        turn.log.work.hold(found, records)
+
+    share(hold, turns)
 
 
 def _save(visit: Visit, session: Session, events: Sequence[Json], delta: Json, updated: float) -> Plan[None]:

@@ -6,10 +6,12 @@ A call within a turn is spared those that have surely kept their contexts, as in
 """
 
 import asyncio
+import itertools
 import math
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Self
@@ -19,7 +21,7 @@ from google.adk.errors import StaleSessionError
 from google.adk.sessions import Session
 
 from .._clock import elapsed
-from .._errors import LetheError
+from .._errors import LetheError, StaleEpochError
 from .._guard.notes import Labels
 from .._results import Memory
 from .._user.layout import fields
@@ -27,6 +29,7 @@ from .._user.log import Head, Log, View
 from ._deadline import UserDeadline
 
 _MOST_TURNS = 8
+_MOST_WAITING = 1024
 _LONGEST_SILENCE = 3600.0  # seconds; ADK gives no sign of a turn's end, and an app may keep a Session for ever
 
 
@@ -67,6 +70,19 @@ class Visit:
     is_displaced: bool = False  # a context that had made no append to it has turned to another session
     spawner: "Visit | None" = None  # the turn that started the reader's task; it counts until this one is a turn
     looked_at: set[Labels] = field(default_factory=set)  # the other sessions that its turn may have read
+    deferred: "deque[Callable[[Visit], None]]" = field(default_factory=deque)  # what counts only once it saves
+
+    def note(self, call: "Callable[[Visit], None]") -> None:
+        """Counts what a call on its behalf has read or deleted."""
+        self.deferred.append(call)
+        if self.appended_at:
+            self.catch_up()
+
+    def catch_up(self) -> None:
+        while self.deferred:
+            # Another thread may have taken the last. A visit from before a re-key can save nothing.
+            with suppress(IndexError, StaleEpochError):
+                self.deferred.popleft()(self)
 
     def has_kept_its_context(self) -> bool:
         """The task that has read it still runs, and only it and its children have appended. So its calls know it."""
@@ -87,6 +103,9 @@ current: ContextVar[Visit | None] = ContextVar("lethe_visit", default=None)
 _turns: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_turns", default=())
 """The last few that it has appended to. Their turns may go on, though a callback has turned to another session."""
 
+_waiting: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_waiting", default=())
+"""Those that it has read, and not appended to. A plugin's on_user_message_callback runs before a turn's first event."""
+
 _present: WeakValueDictionary[Visit, _Presence] = WeakValueDictionary()
 _present_lock = threading.Lock()
 
@@ -98,10 +117,29 @@ def note_read(visit: Visit) -> None:
     elif last and last.reader != visit.reader:
         visit.spawner = last
     _turn_to(visit)
+    _waiting.set((*waiting_visits(), visit)[-_MOST_WAITING:])
+
+
+def waiting_visits() -> list[Visit]:
+    recent = elapsed() - _LONGEST_SILENCE
+    return [each for each in _waiting.get() if not each.appended_at and each.began > recent and each in _present]
+
+
+def share(hold: Callable[[Visit], None], visits: Iterable[Visit]) -> None:
+    """Only a few that wait take it on, or a job that reads all sessions and then appends would cost their square."""
+    takers = itertools.count()
+
+    def hold_if_early(visit: Visit) -> None:
+        if next(takers) < _MOST_TURNS:
+            hold(visit)
+
+    for visit in visits:
+        visit.note(hold if visit.appended_at else hold_if_early)
 
 
 def note_append(visit: Visit) -> None:
     visit.appended_at, visit.spawner = elapsed(), None
+    visit.catch_up()
     if visit.home == _this_task():
         visit.is_displaced = False
     elif not is_known(visit):
