@@ -386,14 +386,24 @@ test("Python's snapshot keeps the fields of a call that only JavaScript knows", 
   assert.deepEqual([messages.length, messages[0].tool_calls], [14, [CUSTOM_CALL]]);
 });
 
-openBug("a snapshot leaves Python's messages as they are, beside any of JavaScript's", /has changed them/, async () => {
-  const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
-  await python(`texts(graphs["delta"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
-  await graph.invoke({ messages: [new ChatMessage("Be brief", "developer")] }, on(id));
-  for (let turn = 0; turn < 6; turn++) await graph.invoke(say("thanks"), on(id));
-  const messages = `graphs["delta"].get_state(on("${id}")).values["messages"]`;
-  assert.ok(await python(`repr(${messages}[:4]) == repr(${ODD_MESSAGES})`), "JavaScript has changed them");
-});
+const WITHOUT_PYTHONS_FORM = {
+  "of another kind": () => new ChatMessage("Be brief", "developer"),
+  "cut within an emoji": MADE_OTHERWISE["cut within an emoji"],
+};
+
+for (const [name, make] of Object.entries(WITHOUT_PYTHONS_FORM)) {
+  test(`a snapshot leaves Python's messages as they are, beside any of JavaScript's: ${name}`, async () => {
+    const [id, graph] = [newId(), chat([answer], STATES.delta).compile({ checkpointer: saver })];
+    await python(`texts(graphs["delta"].invoke({"messages": ${ODD_MESSAGES}}, on("${id}")))`);
+    await graph.invoke({ messages: [make()] }, on(id));
+    for (let snapshots = 0; snapshots < 2; snapshots++) {
+      for (let turn = 0; turn < 6; turn++) await graph.invoke(say("thanks"), on(id));
+      const messages = `graphs["delta"].get_state(on("${id}")).values["messages"]`;
+      assert.ok(await python(`repr(${messages}[:4]) == repr(${ODD_MESSAGES})`), "JavaScript has changed them");
+      assert.equal(await python(`${messages}[5].content`), make().content);
+    }
+  });
+}
 
 /** Gives a graph of one step, whose channels take any value. */
 const changing = (node) =>

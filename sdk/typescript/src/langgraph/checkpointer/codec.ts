@@ -7,7 +7,7 @@ import { Encoder } from "@msgpack/msgpack";
 import { hasRoundedInteger, LongIntegers } from "./integers.js";
 import * as messages from "./messages.js";
 import { decode } from "./msgpack.js";
-import { packSnapshot, PYTHON_TYPES } from "./python.js";
+import { packSnapshot, PYTHON_TYPES, restoreOriginals, withOriginals } from "./python.js";
 
 /** An object as a serializer has written it. */
 export type Typed = [type: string, data: Uint8Array];
@@ -49,6 +49,7 @@ export class Codec {
     if (packed) return ["msgpack", packed];
     const [type, data] = await this.serde.dumpsTyped(value);
     if (isNothing(type, data) && value !== undefined) return this.dump(undefined);
+    if (this.isStock && isDeltaSnapshot(value)) return [type, withOriginals(value, Buffer.from(data))];
     // Bytes are their own serialization, and may yet change.
     return [type, typeof data === "string" || data === value ? Buffer.from(data) : data];
   }
@@ -60,8 +61,10 @@ export class Codec {
   async load([type, data]: Typed): Promise<unknown> {
     if (isNothing(type, data)) return undefined; // as an older saver stored it
     if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data, this.integers);
-    const whole = this.isStock && type === "json" ? messages.withContents(data) : data;
-    return (await this.serde.loadsTyped(type, new Uint8Array(whole))) as unknown;
+    if (!this.isStock || type !== "json") return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
+    const value: unknown = await this.serde.loadsTyped(type, new Uint8Array(messages.withContents(data)));
+    if (isDeltaSnapshot(value)) restoreOriginals(value, utf8.decode(data), this.integers);
+    return value;
   }
 
   dumpAll(values: unknown[]): Promise<Typed[]> {

@@ -91,6 +91,26 @@ export function packSnapshot({ value }: DeltaSnapshot, integers: LongIntegers): 
   return items.includes(undefined) ? undefined : encode(new ExtData(DELTA_SNAPSHOT, encode(items)));
 }
 
+/**
+ * Another snapshot stays JSON, which every release reads. The bytes of Python's messages follow in a field that earlier
+ * releases overlook, by their places.
+ */
+export function withOriginals({ value }: DeltaSnapshot, json: Uint8Array): Uint8Array {
+  if (!Array.isArray(value)) return json;
+  const originals = value.flatMap((each, at) => {
+    const origin = unchanged(each as messages.BaseMessage);
+    return origin ? [[at, Buffer.from(encode(origin)).toString("base64")]] : [];
+  });
+  if (originals.length === 0) return json;
+  return Buffer.concat([json.subarray(0, -1), Buffer.from(`,"python":${JSON.stringify(originals)}}`)]);
+}
+
+export function restoreOriginals({ value }: DeltaSnapshot, json: string, integers: LongIntegers): void {
+  if (!json.endsWith('"]]}')) return;
+  for (const [at, text] of (JSON.parse(json) as { python?: [number, string][] }).python ?? [])
+    (value as unknown[])[at] = unpack(Buffer.from(text, "base64"), integers);
+}
+
 function unchanged(message: messages.BaseMessage): ExtData | undefined {
   const origin = origins.get(message);
   return origin && isDeepStrictEqual(unpack(encode(origin), new LongIntegers()), message) ? origin : undefined;

@@ -3,6 +3,7 @@
 Python's serializer knows its JSON and its messages, but not how it marks what JSON lacks.
 """
 
+import base64
 import json
 from collections.abc import Callable
 from typing import Any
@@ -33,12 +34,26 @@ def load(serde: SerializerProtocol, data: bytes) -> Any:
 
     def through(hook: Callable[[Json], Json]) -> Any:
         defined = json.loads(text, object_hook=hook, parse_int=_number)
-        return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+        originals = _take_originals(defined)
+        value = _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+        for at, original in originals:
+            value.value[at] = serde.loads_typed(("msgpack", base64.b64decode(original)))
+        return with_contents(value)
 
     try:
         return through(_acceptable)
     except (KeyError, TypeError, ValueError):  # JavaScript validates no message
         return through(lambda fields: _set_aside(_acceptable(fields)))
+
+
+def _take_originals(value: Any) -> list[Any]:
+    """A snapshot has Python's messages twice: as JSON for earlier releases, and as they were, by their places."""
+    match value:
+        case {"lc": 2, "type": "delta_snapshot", "value": list(items), "python": list(originals)}:
+            for at, _ in originals:
+                items[at] = None
+            return originals
+    return []
 
 
 def with_contents(value: Any) -> Any:
