@@ -116,7 +116,6 @@ def test_a_handed_guard_knows_of_that_delete_though_its_givers_clock_is_ahead(st
         graph.invoke(say("queued"), on(f"{owner}/trip"))
 
 
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the worker's own delete excuses no handed read")
 def test_a_worker_starts_over_a_thread_that_its_guards_run_has_read(saver, store, graph, owner):
     def request(_):
         graph.get_state(on(f"{owner}/trip"))
@@ -125,6 +124,32 @@ def test_a_worker_starts_over_a_thread_that_its_guards_run_has_read(saver, store
     with store.resume(RunnableLambda(request).invoke(None)):
         saver.delete_thread(f"{owner}/trip")
         graph.invoke(say("summary"), on(f"{owner}/trip"))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("giver", ["outside", "within", "older"])
+@pytest.mark.parametrize("order", ["ours ours", "theirs ours", "ours theirs", "ours theirs ours"])
+def test_its_own_delete_excuses_nothing_else(saver, store, graph, other, owner, order, giver, workers):
+    guards = []
+
+    def request(_):
+        graph.get_state(on(f"{owner}/trip"))
+        guards.append(json.loads(store.guard_for(owner)))
+
+    if giver == "within":
+        chat(request).compile(checkpointer=saver).invoke(say("go"), on(f"{owner}/trip"))
+    else:
+        RunnableLambda(request).invoke(None)
+    guard = json.dumps({name: part for name, part in guards[0].items() if (giver, name) != ("older", "visits")})
+    for _ in range(workers - 1):
+        with store.resume(guard):
+            guard = store.guard_for(owner)
+    with store.resume(guard):
+        for who in order.split():
+            saver.delete_thread(f"{owner}/trip") if who == "ours" else delete_elsewhere(other, owner)
+        is_excused = giver == "outside" and "theirs" not in order
+        with contextlib.nullcontext() if is_excused else pytest.raises(StaleEpochError):
+            store.put((owner,), "summary", {})
 
 
 def test_a_handed_guard_minds_no_delete_before_its_run(store, graph, other, owner):

@@ -50,6 +50,31 @@ for (const order of ["guard theirs", "theirs guard", "ours guard", "guard ours",
   });
 }
 
+for (const giver of ["outside", "within", "handed on", "older"]) {
+  for (const order of ["ours", "ours ours", "theirs ours", "ours theirs", "ours theirs ours"]) {
+    test(`a worker starts over a thread only if its guard's run could: ${giver}, ${order}`, async () => {
+      const owner = newOwner();
+      let guard;
+      async function request() {
+        await said(trip(owner));
+        guard = await store.guardFor(owner);
+      }
+      await graph.invoke(say("secret"), trip(owner));
+      if (giver === "within") await chat([request]).compile({ checkpointer: saver }).invoke(say("go"), trip(owner));
+      else await RunnableLambda.from(request).invoke(0);
+      if (giver === "handed on") guard = await store.resume(guard, () => store.guardFor(owner));
+      if (giver === "older") guard = JSON.stringify({ ...JSON.parse(guard), visits: undefined });
+      const job = store.resume(guard, async () => {
+        for (const who of order.split(" ")) await STEPS[who](owner);
+        await graph.invoke(say("summary"), trip(owner));
+      });
+      const isExcused = ["outside", "handed on"].includes(giver) && !order.includes("theirs");
+      await (isExcused ? job : assert.rejects(job, StaleEpochError));
+      assert.equal((await said(trip(owner))).includes("summary"), isExcused);
+    });
+  }
+}
+
 for (const isDuring of [true, false]) {
   test(`a handed guard knows whether a delete came before its run's first read, or its start: ${isDuring}`, async () => {
     const owner = newOwner();

@@ -18,7 +18,7 @@ const PAUSE_MS = 5;
 const QUICK_ROUNDS = 2;
 const NO_REVISION = Number.MAX_SAFE_INTEGER;
 /** A guard that was handed over may have any age. */
-const EVER_SECONDS = 10 * 365 * 86400;
+export const EVER_SECONDS = 10 * 365 * 86400;
 
 interface Reader {
   client: Lethe;

@@ -15,6 +15,9 @@ export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace,
 /** A read of this name and revision stands for one of a conversation, whatever that holds. */
 export const isOfThread = ({ key, revision }: t.Seen) => key === "-" && revision === 1;
 
+/** These begin the keys of the reads of threads that the run's own delete can excuse: its own, and a guard's. */
+export const [VISIT, HANDED_VISIT] = ["thread ", "thread handed "];
+
 const byAge = (a: t.Seen, b: t.Seen) => a.epoch - b.epoch || a.revision - b.revision;
 
 /** Gives the first in each namespace. Most reads share the very array with others, and so need no text made of it. */
@@ -81,6 +84,13 @@ export class Notes {
   /** The earliest first. */
   allReads(): t.Seen[] {
     return [...new Set([...this.reads.values(), ...this.run.heldByCaller(this.ownerId)])].sort(byAge);
+  }
+
+  /** Gives the reads of threads that the caller's own delete would excuse. */
+  visits(): t.Seen[] {
+    if (this.run.hasManyInputs) return [];
+    const held = new Set(this.run.heldByCaller(this.ownerId).map(nameOf));
+    return [...this.reads].flatMap(([key, read]) => (key.startsWith(VISIT) && !held.has(nameOf(read)) ? [read] : []));
   }
 
   guard(puts: t.Name[], whole: boolean): t.Guard {

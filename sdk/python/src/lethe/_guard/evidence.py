@@ -11,6 +11,8 @@ from .._results import Memory
 from .._session import Options, Plan, Session
 from .notes import Labels, Name, Read, as_json
 
+EVER = 10 * 365 * 86400.0  # seconds; a guard that was handed over may have any age
+
 
 class Live(NamedTuple):
     revisions: set[int]

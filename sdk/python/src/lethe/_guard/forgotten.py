@@ -14,7 +14,7 @@ from .._clock import MAX_VALIDITY, elapsed
 from .._errors import ConflictError, ForbiddenError, LetheError, RevisionMismatchError, StaleEpochError
 from .._operations import EraseKey, Get, Operation, Put
 from .._session import Plan, Session
-from .evidence import changed, last_erase
+from .evidence import EVER, changed, last_erase
 from .notes import Guard, Name, Notes, Read, Run, name_of
 from .sender import Sender
 
@@ -22,7 +22,6 @@ _PATIENCE = 10.0  # seconds
 _PAUSE = 0.005  # seconds
 _QUICK_ROUNDS = 2  # later ones ask for a long validity, for which erasers wait, so that the put gets its turn
 _NO_REVISION = 2**53 - 1
-_EVER = 10 * 365 * 86400.0  # seconds; a guard that was handed over may have any age
 
 
 class _Round(NamedTuple):
@@ -136,11 +135,11 @@ class _Reader(NamedTuple):
 
     def _erased_by_another(self, name: Name, since: int, own: set[int]) -> Plan[bool]:
         """The run's own delete excuses only itself."""
-        last = yield from last_erase(self.session, self.owner, name, _EVER)
+        last = yield from last_erase(self.session, self.owner, name, EVER)
         while last and last.epoch > since:
             if last.epoch not in own:
                 return True
-            last = yield from last_erase(self.session, self.owner, name, _EVER, last.epoch)
+            last = yield from last_erase(self.session, self.owner, name, EVER, last.epoch)
         return False
 
     def _check_sources_kept(self, notes: Notes, read: Read) -> Plan[None]:

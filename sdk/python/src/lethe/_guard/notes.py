@@ -46,6 +46,13 @@ class Read(NamedTuple):
         return self.name[1] == "-" and self.revision == 1
 
 
+class HandedVisit(NamedTuple):
+    """Another run's visit to a thread, from outside it. The own delete of the input that has resumed it excuses it."""
+
+    input: str
+    read: Read
+
+
 @dataclass(frozen=True, slots=True)
 class Start:
     """The moment at which a run was called."""
@@ -95,6 +102,10 @@ class Notes:
         with self.lock:
             self.reads.update({read: read for read in reads})
 
+    def handed_visits(self, input: str) -> list[HandedVisit]:
+        with self.lock:
+            return [each for each in self.reads if isinstance(each, HandedVisit) and each.input == input]
+
     def saved_anew(self, read: Read) -> None:
         """Counts the item as deleted by the run, and then read."""
         with self.lock:
@@ -127,13 +138,19 @@ class Notes:
     def guard_of(self, read: Read) -> Json:
         return self._as_json([read], [], {read.name})
 
-    def whole_guard(self, within: Collection[Visit]) -> Json:
+    def whole_guard(self, within: Collection[Visit], input: str) -> Json:
         """Serves for any later put, and for a graph on a thread that the run has started over."""
         started_over = self.own_deletes.latest_by_thread(self.owner_id).items()
         reads = self.all_reads(within) + [Read.of_thread(name, own.epoch, own.era) for name, own in started_over]
+        excusable = set(self.handed_visits(input))
         with self.lock:
             deletes = sorted(self.deletes)
-        return self._as_json(reads, deletes, {read.name for read in reads})
+            binding = {read for form, read in self.reads.items() if form not in excusable}
+            for visit, read in self.threads.items():
+                if visit in within or visit.input != input:
+                    binding |= {read, self._since_own_delete(visit, read)}
+        visits = [at for at, read in enumerate(reads) if read.is_of_thread() and read not in binding]
+        return self._as_json(reads, deletes, {read.name for read in reads}) | {"visits": visits}
 
     def _as_json(self, reads: list[Read], deletes: list[Delete], traced: set[Name]) -> Json:
         return {

@@ -97,7 +97,7 @@ def resuming(guard: str) -> Iterator[None]:
     _follow_eventlet()
     around = run_if_any(None)
     run = around or Run()
-    take_over(run, guard, is_new=not around)
+    take_over(run, guard, current_input(), is_new=not around)
     token = resumed_run.set(run)
     if not around:
         run.outermost = token  # so the threads that the block starts are part of it

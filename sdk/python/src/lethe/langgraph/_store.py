@@ -26,7 +26,7 @@ from .._operations import EraseKey, Put
 from .._results import Json
 from .._session import Plan
 from ._batch import Batch, Step
-from ._current import current_guard, current_run, resuming
+from ._current import current_guard, current_input, current_run, resuming
 from ._handover import hand_over
 from ._options import check_options, indexes_all, left_out, paths
 from ._registry import Registration
@@ -181,10 +181,10 @@ class LetheStore(Connected, BaseStore):
 
         Outside a run, it guards against the erases of the owner from now on.
         """
-        return self.client._run(hand_over(self.client, current_run(), owner))
+        return self.client._run(hand_over(self.client, current_run(), owner, current_input()))
 
     async def aguard_for(self, owner: str) -> str:
-        return await self.client._arun(hand_over(self.client, current_run(), owner))
+        return await self.client._arun(hand_over(self.client, current_run(), owner, current_input()))
 
     def resume(self, guard: str) -> AbstractContextManager[None]:
         """Holds the puts of a with block to a guard from guard_for, as if the run that gave it made them."""

@@ -2,7 +2,8 @@
 
 import type { Lethe } from "../../client.js";
 import { LetheError } from "../../errors.js";
-import { type Guard, memoriesOf, nameOf, type Notes } from "../../guard/notes.js";
+import { EVER_SECONDS } from "../../guard/forgotten.js";
+import { type Guard, HANDED_VISIT, memoriesOf, nameOf, type Notes, VISIT } from "../../guard/notes.js";
 import { LOOKS } from "../../guard/sender.js";
 import type * as t from "../../types.js";
 import { type GraphCall, heldByGraphs } from "../graphs.js";
@@ -23,7 +24,7 @@ export class Visit {
     private readonly owner: string,
     namespace: t.Namespace,
   ) {
-    [this.#name, this.#key] = [{ namespace, key: "-" }, `thread ${JSON.stringify(namespace)}`];
+    [this.#name, this.#key] = [{ namespace, key: "-" }, `${VISIT}${JSON.stringify(namespace)}`];
   }
 
   /** Counts a reply as the read of an item in the thread, whatever it holds. */
@@ -62,10 +63,24 @@ export class Visit {
       const before = erased.epoch > since + 1 && (await this.#lastErase(WITH_RETRIES, erased.epoch));
       if (before && before.epoch > since) return false;
       if (erased.epoch >= since) this.#watchFrom(notes, erased);
+      await this.#excuseHanded(notes, erased);
       return true;
     } catch (error) {
       if (error instanceof LetheError) return false;
       throw error;
+    }
+  }
+
+  /** A worker may start over as the giver of its guard could, unless another's delete came first. */
+  async #excuseHanded(notes: Notes, { epoch, era = 0 }: t.Erased): Promise<void> {
+    for (const [key, read] of [...notes.reads]) {
+      const isOfThis = key.startsWith(HANDED_VISIT) && nameOf(read) === nameOf(this.#name) && read.era === era;
+      if (!isOfThis || read.epoch >= epoch) continue;
+      const before = await this.#lastErase(EVER_SECONDS, epoch);
+      if (before && before.epoch > read.epoch) continue;
+      const anew = { ...read, epoch };
+      notes.reads.delete(key);
+      notes.reads.set(HANDED_VISIT + JSON.stringify(anew), anew);
     }
   }
 

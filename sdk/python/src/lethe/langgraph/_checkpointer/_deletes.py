@@ -4,8 +4,8 @@ import time
 
 from ..._client import Lethe
 from ..._clock import elapsed
-from ..._guard.evidence import last_erase
-from ..._guard.notes import LOOKS, Notes, Run
+from ..._guard.evidence import EVER, last_erase
+from ..._guard.notes import LOOKS, HandedVisit, Notes, Read, Run
 from ..._guard.visits import Visit
 from ..._results import Erased, Found, Page
 from ..._session import Plan
@@ -65,6 +65,20 @@ def delete_since_read(
         return None
     last = yield from last_erase(client, owner, (thread, "-"), _age(run) + _WITH_RETRIES, before=own.epoch)
     return last.epoch if last and last.epoch > since else None
+
+
+def excuse_handed(client: Lethe, run: Run, owner: str, thread: Labels, input: str, own: Erased) -> Plan[None]:
+    """A worker may start over as the giver of its guard could, unless another's delete came first."""
+    if not (notes := run.by_id.get(own.owner_id)):
+        return
+    anew = Read.of_thread(thread, own.epoch, own.era)
+    for visit in notes.handed_visits(input):
+        if (visit.read.name, visit.read.era) == (anew.name, anew.era) and visit.read.epoch < own.epoch:
+            last = yield from last_erase(client, owner, anew.name, EVER, before=own.epoch)
+            if not last or last.epoch <= visit.read.epoch:
+                with notes.lock:
+                    notes.reads[HandedVisit(input, anew)] = anew
+                    notes.reads.pop(visit, None)
 
 
 def _age(run: Run) -> float:

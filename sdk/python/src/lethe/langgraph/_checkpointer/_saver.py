@@ -54,7 +54,7 @@ from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, un
 from . import _answers, _catalog, _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
-from ._deletes import delete_since_read
+from ._deletes import delete_since_read, excuse_handed
 from ._fields import DELETED, emptied, run_tag
 from ._floor import check_may_prune
 from ._plain import plain_messages
@@ -387,6 +387,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             with contextlib.suppress(LetheError):
                 after = yield from delete_since_read(self.client, run, thread.owner, thread.namespace, visit, erased)
                 run.own_deletes.note(thread.id, thread.namespace, current_input(), erased, after)
+                yield from excuse_handed(self.client, run, thread.owner, thread.namespace, current_input(), erased)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         self._run(self._delete_for_runs(run_ids))
