@@ -14,6 +14,6 @@ The tests then failed on the oldest LangChain.js, whose own loader empties an `A
 
 **Not mended.** A half pair that `623c70bf` has stored in a snapshot still stops Python, until that message is removed.
 
-**Still open.** A snapshot that takes JSON spoils what JSON cannot hold in Python's messages. A fix needs a form with items of both languages, which released packages could not read.
+**A snapshot that takes JSON** spoilt what JSON cannot hold in Python's messages. Released packages could read no new form. So the JSON stays, and those messages' bytes follow in a field that they overlook. Such a snapshot has Python's messages twice.
 
-**Tests:** `both read the content of JavaScript's message` and the open `a snapshot leaves Python's messages as they are, beside any of JavaScript's` in `saver-with-python.test.js`, and `test_a_snapshot_that_javascript_has_saved_without_contents_has_them`.
+**Tests:** `both read the content of JavaScript's message` and `a snapshot leaves Python's messages as they are, beside any of JavaScript's` in `saver-with-python.test.js`, and `test_a_snapshot_that_javascript_has_saved_without_contents_has_them`.

@@ -8,6 +8,9 @@
 
 **Fix.** A call also belongs to the turns of the owner's other apps that its task has taken part in. The guesses for a lost context stay within one app, so no request is refused for another app's.
 
-**Still open.** A read of a session becomes a turn by its first append, and a plugin's `on_user_message_callback` runs before that. Its reads look like those of a job that goes through all sessions. To hold each of those to all later ones would refuse that job's appends, and cost the square of their number.
+**Before the first event.** A read of a session becomes a turn by its first append, and a plugin's `on_user_message_callback` runs before that. So a session that was read now notes its task's later reads and deletes, and takes them on with its first save.
+Those reads look like a job's that goes through all sessions. To hold each at once would cost the square of their number, so only the first eight sessions that save take a read on. A job that reads several sessions and then appends can get `StaleSessionError` if another has deleted one of them.
 
-**Tests,** in `test_adk.py`: `test_a_turn_holds_what_it_reads_in_another_app`, `test_a_turn_saves_no_memory_in_another_app_after_a_clearing`, and the open `test_a_turn_holds_a_session_that_it_reads_before_its_first_event`.
+**What the first fix broke.** A tester of it found that a turn could no longer go on after it had itself deleted a memory that it had recalled in another app. That was also so in its own app, after a look at another session. The delete counted only for the session that was read last. Now it counts for all the turns that the task knows.
+
+**Tests,** in `test_adk.py`: `test_a_turn_holds_what_it_reads_in_another_app`, `test_a_turn_saves_no_memory_in_another_app_after_a_clearing`, and `test_a_turn_holds_a_session_that_it_reads_before_its_first_event` with the three after it.

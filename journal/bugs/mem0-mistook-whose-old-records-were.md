@@ -14,6 +14,10 @@
 
 **Cost.** A `reset` makes one more filtered read of the messages.
 
-**Still open.** The former name, given as the `user_id`, counts as another user of that owner and has anchors of its own. So its delete by keys misses what was derived from the owner's expired memories. To derive each memory from both kinds would double its anchors, and mend no stored one.
+**The former name.** Given as the `user_id`, it counts as a guest's and has anchors of its own. So its delete by keys missed what was derived from the owner's expired memories. The owner's memories now have the anchors of their `user_id` too.
+That doubles their anchors, to two without other ids and eight with both, and each counts among the 1,024 ancestors of what is derived from them. An add saves its messages three to a batch.
+To erase the owner's anchor instead would take the present name's memories. One anchor whose key is the name, in a namespace for the ids, would cost nothing, but `623c70bf`'s delete would miss it.
 
-**Tests,** in `test_mem0.py`: `test_unmarked_memories_are_the_owners_during_a_second_re_key`, the two whose names end in `without_memories`, and the open `test_a_delete_by_a_former_name_takes_what_was_derived_from_an_expired_memory`.
+**Still open.** A memory that `623c70bf` has saved has only the owner's anchors, and once it has expired nothing says under which name.
+
+**Tests,** in `test_mem0.py`: `test_unmarked_memories_are_the_owners_during_a_second_re_key`, the two whose names end in `without_memories`, and the two that begin with `test_a_delete_by_a_former_name`, of which one is open.
