@@ -12,7 +12,7 @@ import (
 // A leader that cannot use the target asks the other voters to try it, and gives way if a quorum can.
 
 const (
-	trialLasts    = 3 * time.Second
+	trialLasts    = 30 * time.Second // as long as a target may be silent; a new bucket's first writes are slow
 	handOverLasts = 10 * time.Second // after which the task is tried again, and its failure counts
 )
 
