@@ -283,6 +283,22 @@ func TestAFounderBackAtItsListedAddressServesOnceAMissingPeerIsDeclaredLost(t *t
 	c.expect("k", 1)
 }
 
+func TestAFounderBackAtItsListedAddressServesWhileAPeerIsDown(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	m := c.members[2]
+	m.kill()
+	m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
+	m.start()
+	c.wait(5 * time.Second)
+	c.do(put("k", time.Hour))
+	c.members[1].kill()
+	m.kill()
+	m.movedTo = ""
+	m.start()
+	c.wait(15 * time.Second)
+	c.expect("k", 1)
+}
+
 func TestFoundersGoBackToTheirListedAddressesTogether(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
 	c.do(put("k", time.Hour))

@@ -341,8 +341,10 @@ func TestIncrementsBeginWithTheRaiseToTheirFloor(t *testing.T) {
 	target := &parcelTarget{failingTarget: c.setTarget()}
 	c.bucket = target
 	c.do(put("a", time.Hour))
-	if c.wait(5 * time.Second); target.writes != 0 {
-		t.Fatalf("below that floor it has made %d writes", target.writes)
+	c.wait(5 * time.Second)
+	lag := wire.Call{Verb: wire.SetTarget, Cluster: c.id, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups", LagSeconds: 5}}}
+	if reply := ask[wire.Reply](c.leader(), wire.ControlFrame, lag); target.writes != 0 || reply.Err == nil || reply.Err.Code != memory.NeedsFloor {
+		t.Fatalf("below that floor it has made %d writes, and a lag gets %v", target.writes, reply.Err)
 	}
 	c.upgrade()
 	c.until("the store floor has risen", func() bool { return c.storeFloor().Floor == memory.StoreVersion })

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// No request needs floor 8, so this holds the rule for the next one that needs a floor.
 func TestARankingNeedsItsFloor(t *testing.T) {
 	t.Parallel()
 	for floor, want := range map[memory.Version]memory.Code{memory.WholeVersion: memory.NeedsFloor, memory.Rankings: ""} {

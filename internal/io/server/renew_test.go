@@ -147,6 +147,7 @@ func TestAnImportIsKnownByItsRepeatAfterARaise(t *testing.T) {
 	t.Parallel()
 	d, ctx, written := openArchive(t, memory.StoreVersion.OldestFloor(), dev.Config{}), t.Context(), time.Now().Add(-time.Minute)
 	trail := client.Trail{Pedigree: &memory.Pedigree{Record: memory.Hash{7}, WrittenAt: memory.TimeOf(written), Been: []memory.Hash{elsewhere}}}
+	trail.Pedigree.Rekeyed, trail.Pedigree.FirstOwner = true, true // which the client sends only from floor 8
 	lines := []client.Line{{PutRequest: note("copies/new"), Origin: client.Origin{Record: [16]byte{7}, Revision: 1, Trail: trail}, UpdatedAt: written, ExportedAt: written}}
 	lines[0].Owner, lines[0].Embedding, lines[0].EmbeddingModel = "newcomer", []float32{1}, "small"
 	for range 2 {

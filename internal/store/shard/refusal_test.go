@@ -41,6 +41,19 @@ func TestTheLogRemembersAnyRefusalWithoutItsNames(t *testing.T) {
 	}
 }
 
+// A replica of store version 7 could not read their entries.
+func TestWhatNeedsFloor8IsRefusedAtFloor7(t *testing.T) {
+	b := newBenchAt(t, memory.SteadyVersion-1)
+	withPast := b.request("ana", put("k", "1", forever))
+	withPast.Past.GivenBy = 1
+	b.refused(memory.NeedsFloor, withPast)
+
+	line := b.foreign("a/1", 1)
+	line.Line.Pedigree = &memory.Pedigree{Record: memory.Hash{7}, WrittenAt: line.Line.UpdatedAt, Been: []memory.Hash{{8}}, Rekeyed: true, FirstOwner: true}
+	b.refused(memory.NeedsFloor, b.request("ana", line))
+	b.holds("ana")
+}
+
 func TestARefusalThatClientsRetryIsJudgedAnew(t *testing.T) {
 	b := newBenchAt(t, memory.LoggedRefusals)
 	for _, code := range []memory.Code{memory.Unavailable, memory.Overloaded} {

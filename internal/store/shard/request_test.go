@@ -171,17 +171,19 @@ func TestANewOwnerNameIsNotServedWhileAnotherShardMayHaveIt(t *testing.T) {
 
 // scylladb/scylladb#24415: a replay reported success although its batches failed.
 func TestDamageStopsTheReplica(t *testing.T) {
-	damageARow(t, memory.NarrowRekeys-1, func(row string) string { return row[:9] })
-	// From then on a re-key finds its rows by their names, so it meets only one that still has that.
-	damageARow(t, memory.NarrowRekeys, func(row string) string { return row[:len(row)-3] })
+	inName, afterName := func(row string) string { return row[:9] }, func(row string) string { return row[:len(row)-3] }
+	damageARow(t, memory.NarrowRekeys-1, notesToEpisodic, inName)
+	// From then on a re-key of a namespace finds its rows by their names, so it meets only one that still has that.
+	damageARow(t, memory.StoreVersion, notesToEpisodic, afterName)
+	damageARow(t, memory.StoreVersion, wire.Migration{Name: "ada", Version: 2, From: wire.Pattern{Owner: new("ada")}, To: wire.Pattern{Owner: new("bea")}}, inName)
 }
 
-func damageARow(t *testing.T, floor memory.Version, damaged func(row string) string) {
+func damageARow(t *testing.T, floor memory.Version, m wire.Migration, damaged func(row string) string) {
 	store := memkv.New()
 	b := foundBench(t, storeOn(store, small), floor)
 	b.ok("ada", put("notes/k", `1`, forever))
-	b.run(notesToEpisodic, wire.Check)
-	b.begin(notesToEpisodic, wire.Move)
+	b.run(m, wire.Check)
+	b.begin(m, wire.Move)
 	before, state := b.dump(allState...), b.state
 
 	store.Fail(memkv.Reads, errors.New("unreadable"))

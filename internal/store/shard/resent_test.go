@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -82,6 +83,17 @@ func TestAResentPutIsRefusedForTenMinutesAfterAnErase(t *testing.T) {
 		b.wait(2 * time.Second)
 		b.ok("ada", resendableChange("facts/k"))
 	}
+}
+
+func TestAResentPutRevivesNothingLongAfterAClearing(t *testing.T) {
+	if openbug.Reproduces(t, "want recently_erased") {
+		return
+	}
+	b := newClosingBench(t)
+	b.ok("ada", resendable("facts/k"))
+	b.ok("ada", wire.Op{Kind: wire.EraseOwner})
+	b.wait(11 * time.Minute)
+	b.refused(memory.RecentlyErased, b.request("ada", resendable("facts/k")))
 }
 
 func TestAResentPutRevivesNothingHoweverLateItIs(t *testing.T) {

@@ -63,7 +63,7 @@ const (
 	EraseByRetiredName Case = "erases by a retired name"
 	RetiredRefused     Case = "retired names refused"
 	FencedCall         Case = "calls below a raised floor refused"
-	NeededFloor        Case = "calls refused below the store floor that they need" // not required, since no request needs store floor 8
+	NeededFloor        Case = "calls refused below the store floor that they need" // not required, since no call of the workload needs store floor 8
 	ProofVerified      Case = "drain proofs verified"
 	LiveAfterRollback  Case = "live records read after a rollback"
 	GoneAfterRollback  Case = "erased records read after a rollback"

@@ -41,7 +41,7 @@ var derivedBugs = []bug{
 		name: "feature-served-before-the-fence", promise: check.Fenced,
 		mistake: "A shard goes by its binary, and takes a write that its older replicas could not read.",
 		edits:   []edit{{"store/shard/rules/fences.go", `if version <= r.StoreFence() {`, `if version <= memory.StoreVersion {`}},
-		test:    test{"node", "TestARankingNeedsItsFloor"},
+		test:    test{"store/shard", "TestWhatNeedsFloor8IsRefusedAtFloor7"},
 	},
 	{
 		name: "old-node-keeps-its-vote", promise: check.Fenced,

@@ -457,6 +457,13 @@ def test_mem0s_searches_by_age_may_overlap(mem0, other, owner, monkeypatch):
     assert search("tea") == ["likes tea"]
 
 
+def test_mem0_searches_at_floor_7(endpoint_at_floor_7, owner):
+    with Lethe(endpoint_at_floor_7, version=2) as lethe:
+        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id="ana", half_life=60)
+        memory.add("likes tea", user_id="ana", infer=False)
+        assert texts(memory.search("likes tea", filters={"user_id": "ana"})) == ["likes tea"]
+
+
 def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other, owner, monkeypatch):
     monkeypatch.setattr("mem0.memory.main.extract_entities_batch", lambda all: [[("NOUN", t.split()[-1])] for t in all])
     mem0("Likes tea").add("I like tea", user_id="ana")

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from langchain_core.runnables import RunnableLambda
+from test_saver_of_release_5 import at_floor
 
-from lethe import OwnerClosedError, StaleEpochError
+from lethe import NeedsFloorError, OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
 
 
@@ -32,8 +33,39 @@ def test_an_erase_closes_until_a_reopening_and_a_clearing_does_not(lethe, owner)
     assert lethe.erase_key(owner, ["notes"], "k").found is True
 
 
-@pytest.mark.parametrize("way", ["the run itself", "a pool's job", "a worker's queue", "a second graph"])
+def test_at_floor_6_an_erase_says_that_it_only_cleared(connect, tmp_path, owner):
+    """On the rolling way up from version 6, today's package may meet that floor."""
+    with at_floor(6, tmp_path, "lethe-7") as old:
+        lethe = connect(old.endpoints[0])
+        for erase in (lethe.erase_owner, lethe.clear_owner):
+            erased = erase(owner)
+            assert (erased.found, erased.closed) == (None, False)
+            lethe.put(owner, [], "k", 1, ttl=60)
+        with pytest.raises(NeedsFloorError):
+            lethe.reopen_owner(owner)
+
+
+GUARDED, UNGUARDED = ["the run itself", "a pool's job"], ["a worker's queue", "a second graph"]
+
+
+@pytest.mark.parametrize("way", GUARDED + UNGUARDED)
 def test_nothing_is_saved_for_an_erased_owner(endpoint, other, owner, way):
+    assert not saved_after(other.erase_owner, endpoint, other, owner, way)
+
+
+@pytest.mark.parametrize("way", GUARDED)
+def test_a_run_saves_nothing_after_a_clearing(endpoint, other, owner, way):
+    assert not saved_after(other.clear_owner, endpoint, other, owner, way)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such work sends the bytes of a new write")
+@pytest.mark.parametrize("way", UNGUARDED)
+def test_work_without_a_guard_saves_nothing_after_a_clearing(endpoint, other, owner, way):
+    if saved_after(other.clear_owner, endpoint, other, owner, way):
+        pytest.fail("the cleared text is back")
+
+
+def saved_after(erase, endpoint, other, owner, way):
     store = LetheStore(endpoint, owner="memories/{owner}", ttl={"default_ttl": math.inf})
     home, jobs, refusals = ("memories", owner), queue.Queue(), []
 
@@ -45,7 +77,7 @@ def test_nothing_is_saved_for_an_erased_owner(endpoint, other, owner, way):
 
     def node(_):
         store.get(home, "health")
-        other.erase_owner(owner)
+        erase(owner)
         if way == "the run itself":
             save()
         elif way == "a pool's job":
@@ -60,6 +92,7 @@ def test_nothing_is_saved_for_an_erased_owner(endpoint, other, owner, way):
     worker.join()
     if way == "a second graph":
         RunnableLambda(save).invoke(None)
-    assert len(refusals) == 1
-    assert not other.list(owner).memories
     store.client.close()
+    saved = other.list(owner).memories
+    assert len(refusals) + len(saved) == 1
+    return saved

@@ -303,6 +303,18 @@ def test_a_delete_takes_the_history_that_has_outlived_its_memory(mem0, other, ow
     assert not other.list(owner)
 
 
+@pytest.mark.parametrize("cluster", ["endpoint_at_floor_7", "endpoint_of_release_7"])
+@pytest.mark.parametrize("user_id", ["ana", None])
+def test_the_ids_select_at_floor_7(request, cluster, owner, user_id):
+    ids = {"user_id": user_id or owner, "run_id": "a"}
+    with Lethe(request.getfixturevalue(cluster), version=2) as lethe:
+        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id=user_id)
+        memory.add("likes tea", **ids, infer=False)
+        assert texts(memory.search("likes tea", filters=ids)) == texts(memory.get_all(filters=ids)) == ["likes tea"]
+        memory.delete_all(run_id="a")
+        assert not lethe.list(owner)
+
+
 def test_filters_look_into_lists_or_are_refused(mem0):
     for text, tags in {"private": ["private", "old"], "sport": ["sport"]}.items():
         mem0().add(text, user_id="ana", metadata={"tags": tags, "years": [2020]}, infer=False)

@@ -6,9 +6,10 @@ import subprocess
 
 import pytest
 from conftest import allow_templates
+from test_saver_of_release_5 import at_floor
 
 from lethe import InvalidRequestError, Lethe, UnavailableError
-from lethe.langgraph import LetheStore
+from lethe.langgraph import LetheStore, _registry
 
 
 def store_on(client, *templates):
@@ -72,3 +73,14 @@ def test_a_known_list_needs_no_control_group(own_cluster):
     finally:
         for pid in nodes:
             os.kill(pid, signal.SIGCONT)
+
+
+def test_a_list_that_could_not_be_checked_is_checked_later(proxy, tmp_path, monkeypatch):
+    monkeypatch.setattr(_registry, "_ASK_AGAIN_AFTER", 0)
+    with at_floor(6, tmp_path, "lethe-7") as old:
+        raised, proxy.target = proxy.target, old.endpoints[0].removeprefix("http://")
+        with store_on(Lethe(proxy.url), "memories/{any}/{any}/{owner}") as store:
+            store.batch([])
+            proxy.target = raised
+            with pytest.raises(InvalidRequestError, match="lethe templates"):
+                store.batch([])
