@@ -1,9 +1,20 @@
 # A death and an orderly reboot among three nodes
 
+**This was built, broken by its tester, and removed.** `9a89197b` has it, and `a31a8a6e` its last form. The bug is open. The text below is as of that commit.
+
+| What the tester and the simulator showed | Outcome |
+|---|---|
+| [Two ways](bugs/a-sponsor-vouches-for-an-old-disk.md) in which an old disk was vouched for, and an erased record came back. One was a false step of the argument: B alone cannot know that it has missed no move. | Mended, and not attacked again |
+| A sponsor that goes on in a copy while its former process runs brings an erased record back, where a rejoin would have waited. | Outside the fault model, but new |
+| [Three nodes stopped in turn](bugs/two-nodes-wait-for-a-stopped-sponsor.md): the first two no longer served, though both had their witnesses. | Inherent |
+| Harsh seed 1000007001: a store that still had its witness gave that up when its token lapsed, and then waited for the dead node. | Not mended. It should give up only once it hears another node. |
+
+It traded one outage for another, and put a new argument under the promise that erased data stays gone. That argument failed at its first review.
+
 **Problem.** A is dead, B reboots, and C is well. B's witness went with its memory, so B waits for A, and all shards stop until `declare-lost`.
 A cluster of three [sidelines nobody](sidelining.md), since its control group is stuck in the same way. Three is the installed default, and a replaced pod counts as a reboot.
 
-**Rule.** As B stops in order, C gives it a token, which B stores as its last write. At its next start B shows the token, and C vouches for that disk. The code is `internal/node/sponsor.go`. It needs floor 8, since version 7 would go by its witness and tell nobody.
+**Rule.** As B stops in order, C gives it a token, which B stores as its last write. At its next start B shows the token, and C vouches for that disk. The code was `internal/node/sponsor.go`. It needs floor 8, since version 7 would go by its witness and tell nobody.
 
 ## The argument
 

@@ -152,9 +152,6 @@ func (a nodeAnswer) String() string {
 		slices.Sort(awaited)
 		line += fmt.Sprintf("; is rejoining %d and waits for nodes %v", rejoining, slices.Compact(awaited))
 	}
-	if a.State.Sponsor != 0 {
-		line += fmt.Sprintf("; waits for its sponsor, node %d, until 10 minutes after its start, even if that is declared lost", a.State.Sponsor)
-	}
 	if !a.State.Clock {
 		line += "; " + cmp.Or(a.State.ClockFault, "has no majority that agrees on the time")
 	}

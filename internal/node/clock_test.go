@@ -246,8 +246,7 @@ func TestTheEarlierOfTwoClocksLogsNoWriteThatAReadHasSettled(t *testing.T) {
 	c.expect("k", 0)
 	first.skew, second.skew = -500*ms, -1690*ms
 	second.restart()
-	first.node.HandOver() // only begun, since the second needs it for a majority
-	c.until("the other node leads", func() bool { return c.leader() == second })
+	c.until("the other node leads", func() bool { return first.node.HandOver() && c.leader() == second })
 	c.until("the write has a final answer", func() bool {
 		var resp wire.Response
 		leader := c.leader()

@@ -31,7 +31,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 		Secure: n.cfg.Secure, BackupKeys: n.cfg.BackupKeys.IDs(),
 	}, c)
 	c.group = n.newGroup(wire.ControlGroup, c)
-	if err := c.start(roster, n.mayBeCurrent()); err != nil {
+	if err := c.start(roster, n.syncer.DiskCurrent); err != nil {
 		return err
 	}
 	n.control = c

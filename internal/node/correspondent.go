@@ -49,23 +49,14 @@ func (c correspondent) Serves() bool {
 	})
 }
 
-// Rejoin leaves a store with a token held, as a reboot would: its sponsor may be declared lost, and still vouch for a copy.
 func (c correspondent) Rejoin(now time.Duration) (err error) {
 	c.n.held = false
 	c.n.forgetRuling()
-	waits := c.n.awaitedSponsor() != 0
 	for _, g := range c.n.groups {
-		if !waits || !g.replica.OnHold() {
-			g.stopSending()
-			g.touch()
-			err = cmp.Or(err, g.replica.Rejoin(now))
-		}
+		g.stopSending()
+		g.touch()
+		err = cmp.Or(err, g.replica.Rejoin(now))
 	}
-	if waits {
-		c.n.identity.Sponsorship.Unwitnessed = true
-		return cmp.Or(err, c.n.saveIdentity())
-	}
-	c.n.identity.Sponsorship = nil // saved only after the replicas, which a crash would otherwise leave current
 	return cmp.Or(err, c.n.forgetUnserved())
 }
 
@@ -88,9 +79,7 @@ func (c correspondent) SaveMeetings(met map[wire.NodeID]peers.Meeting) error {
 
 func (c correspondent) Accepts(mail *wire.Mail) bool {
 	c.n.stop(c.n.checkPeersBinary(mail))
-	peer := c.n.peer(mail.From)
-	peer.binary, peer.incarnation = mail.StoreVersion, mail.FromIncarnation
-	c.n.sponsoring.kept.follow(mail)
+	c.n.peer(mail.From).binary = mail.StoreVersion
 	return c.n.err == nil
 }
 

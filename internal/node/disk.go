@@ -32,10 +32,10 @@ func (n *Node) openSyncer(witness durable.Witness, view *wire.View) error {
 		found := durable.Examine(r, witness, n.cfg.Clues)
 		n.held = found.DiskCurrent && view != nil && !n.inWindow(view)
 		n.syncer = durable.NewSyncer(disk{n}, witness, found, n.random.Uint64())
-		if err := n.openSponsorship(); err != nil || n.mayBeCurrent() {
-			return err
+		if !found.DiskCurrent {
+			return n.forgetUnserved()
 		}
-		return n.forgetUnserved()
+		return nil
 	})
 }
 

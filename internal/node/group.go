@@ -126,7 +126,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	if err = n.read(g.machine.load); err != nil {
 		return err
 	}
-	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, Held: n.held || n.identity.Sponsorship != nil, QuorumReads: n.cfg.QuorumReads}
+	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, Held: n.held, QuorumReads: n.cfg.QuorumReads}
 	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
 		cfg.Thrift, cfg.Budget, cfg.Sleepers = &n.thrift, n.budget, &n.sleep.sleepers
 	}

@@ -213,6 +213,6 @@ func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, re
 		reply(wire.NodeReply{Err: memory.Errorf(memory.OutcomeUnknown, "the node's disk has failed")})
 		return
 	}
-	state.Lost, state.Sponsor = n.identity.Lost, n.awaitedSponsor()
+	state.Lost = n.identity.Lost
 	n.syncer.AfterSync(false, func() { reply(state) })
 }

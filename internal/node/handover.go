@@ -27,9 +27,8 @@ func (n *Node) HandOver() (done bool) {
 		}
 		sentLastParcel := n.keeper.Leave(now)
 		done = done && (sentLastParcel || now >= n.leaveBy)
-		done = n.takeSponsorIfDue(done, now) && done
 	})
-	return done || n.err != nil || n.sponsoring.done
+	return done || n.err != nil
 }
 
 func (g *group) answersBatches() bool {

@@ -28,8 +28,7 @@ type identity struct {
 	LostBy   map[wire.NodeID]wire.Actor    `json:"lost_by,omitempty"`  // for the audit trail
 	Met      map[wire.NodeID]peers.Meeting `json:"met,omitempty"`      // see package peers
 	// Unvetted is the lease time from which a lone node has run without comparing its store with the backup target.
-	Unvetted    *wire.Tick   `json:"unvetted,omitempty"`
-	Sponsorship *sponsorship `json:"sponsorship,omitempty"` // see sponsor.go
+	Unvetted *wire.Tick `json:"unvetted,omitempty"`
 	// Bookmark is the present that it last stored. A binary before store version 7 drops it.
 	Bookmark clock.Bookmark `json:"bookmark,omitzero"`
 }

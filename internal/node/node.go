@@ -84,7 +84,6 @@ type Config struct {
 	LongRun      int           // committed writes from which a shard applies them in a job; 0 is apply.LongRun
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
-	TokenLasts   time.Duration // how long a sponsor vouches for a store, on all nodes alike; 0 is ten minutes
 	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
 	// Turn it on in tests, on some replicas only, as the simulator does. What it catches was not measured.
 	AlwaysLooks bool // take no leader's word that a name is new, so that state hashes check it
@@ -205,7 +204,6 @@ type Node struct {
 	entryRoom      [4 << 10]byte
 	beatAt         time.Duration
 	latestPresent  memory.Time // that a read may have had, though the clock has since gone back
-	sponsoring     sponsoring
 	markedFloor    memory.Version
 	err            error
 }
@@ -215,7 +213,6 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
-	cfg.TokenLasts = cmp.Or(cfg.TokenLasts, 10*time.Minute)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	store, err := openRows(cfg, keys)
@@ -297,7 +294,6 @@ func (n *Node) Tick() {
 		n.bookmarkTime(now)
 		n.askTargetForTime(now)
 		n.vet(now)
-		n.awaitVerdict(now)
 		n.lookForSuccessor(now)
 		for _, g := range n.sleep.awake {
 			g.tick(now)
@@ -358,7 +354,7 @@ func (n *Node) NextTick() time.Duration {
 
 // run is the way into every piece of work on the loop.
 func (n *Node) run(f func(now time.Duration)) {
-	if n.err != nil || n.sponsoring.done {
+	if n.err != nil {
 		return
 	}
 	defer func() {

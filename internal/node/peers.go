@@ -34,7 +34,6 @@ const maxBodiesBytes = 2 << 20
 
 type peer struct {
 	binary      memory.Version // as its last mail said
-	incarnation uint64         // likewise
 	beatAt      time.Duration
 	toldOfRest  bool // that one's claims asked for a bound that outlasts restingBeatEvery
 	beatPending bool
@@ -149,13 +148,17 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(call *wire.Passed) { n.takePassedCall(from, call, now) })
 	case wire.PassedReplyTopic:
 		decoded(letter, n.relay.Answered)
-	case wire.PurgeAskTopic, wire.RelayedPurgeTopic, wire.PurgeClaimTopic:
-		n.openPurge(from, letter, now)
+	case wire.PurgeAskTopic:
+		decoded(letter, func(ask *wire.PurgeAsk) {
+			n.keeper.AnswerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })
+		})
+	case wire.RelayedPurgeTopic:
+		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
+	case wire.PurgeClaimTopic:
+		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
 	case wire.SightAskTopic, wire.SightingTopic, wire.ShippedTopic, wire.ProbeAskTopic, wire.ProbedTopic,
 		wire.DeliveriesTopic, wire.DispatchTopic, wire.FoundTopic, wire.KeysSavedTopic, wire.TrialAskTopic, wire.TrialTopic:
 		n.openSighting(from, letter, now)
-	case wire.TokenAskTopic, wire.TokenTopic, wire.VerdictAskTopic, wire.VerdictTopic:
-		decoded(letter, func(t *wire.Voucher) { n.openToken(from, letter.Topic, t, now) })
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:
@@ -164,19 +167,6 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		} else if letter.Topic == wire.AskTopic {
 			decoded(letter, func(ask *wire.Ask) { n.answerForAbsent(from, letter.Group, ask) })
 		}
-	}
-}
-
-func (n *Node) openPurge(from wire.NodeID, letter wire.Letter, now time.Duration) {
-	switch letter.Topic {
-	case wire.PurgeAskTopic:
-		decoded(letter, func(ask *wire.PurgeAsk) {
-			n.keeper.AnswerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })
-		})
-	case wire.RelayedPurgeTopic:
-		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
-	default:
-		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
 	}
 }
 

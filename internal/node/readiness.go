@@ -27,8 +27,6 @@ func (n *Node) obstacle(now time.Duration) string {
 		return errUnlooked.Message
 	case n.belowWindow():
 		return n.errBelowWindow().Message
-	case n.awaitedSponsor() != 0:
-		return fmt.Sprintf("it waits for its sponsor, node %d, until %v after its start", n.awaitedSponsor(), n.cfg.TokenLasts)
 	case n.sidelines.standing.Of(n.cfg.ID) != 0:
 		return "it is sidelined until the control group finds it well"
 	}

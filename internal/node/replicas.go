@@ -54,7 +54,7 @@ func (n *Node) openGroup(id wire.GroupID, roster wire.Roster) error {
 	if id == wire.ControlGroup {
 		return n.openControl(roster)
 	}
-	return n.openShard(id, roster, n.mayBeCurrent())
+	return n.openShard(id, roster, n.syncer.DiskCurrent)
 }
 
 // answerForAbsent answers a returning replica of a group that has none here. The

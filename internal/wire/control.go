@@ -235,8 +235,6 @@ type NodeReply struct {
 	ClockFault string `json:"clock_fault,omitempty"`
 	// Unreached are the neighbours that do not answer it, have yet to, or are sidelined, from store version 4.
 	Unreached []NodeID `json:"unreached,omitempty"`
-	// Sponsor is the node for whose word its replicas are held, from store version 8.
-	Sponsor NodeID `json:"sponsor,omitempty"`
 	// Loss, Granted and StoreFence answer a LossCall, from store version 3.
 	StoreFence memory.Version `json:"store_fence,omitempty"`
 	Loss       *LossVote      `json:"loss,omitempty"`

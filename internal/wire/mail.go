@@ -88,10 +88,6 @@ const (
 	DispatchTopic                       // Dispatch
 	FoundTopic                          // Dispatch
 	KeysSavedTopic                      // KeysSaved
-	TokenAskTopic                       // Voucher, empty
-	TokenTopic                          // Voucher
-	VerdictAskTopic                     // Voucher
-	VerdictTopic                        // Voucher
 	TrialAskTopic                       // Trial
 	TrialTopic                          // Trial
 )
@@ -269,18 +265,6 @@ type Confirmation struct{ Round, Term uint64 }
 func (f *Confirmation) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Round)
 	codec.Uint(c, &f.Term)
-}
-
-// A Voucher has the token that a sponsor gives a node which stops, or zero for none.
-type Voucher struct {
-	Token uint64
-	Round uint64 // the generations that the asking process has begun; a verdict repeats it
-}
-
-// Code is the binary form.
-func (v *Voucher) Code(c *codec.Coder) {
-	codec.Uint(c, &v.Token)
-	codec.Uint(c, &v.Round)
 }
 
 // A Chunk is one part of a group's state on its way to a replica that is too far

@@ -1,6 +1,6 @@
 # A sponsor vouches for an old disk
 
-**Found by** a tester of [sponsors](../sponsors.md), who held the argument against the code. No release has it.
+**Found by** a tester of [sponsors](../sponsors.md), who held the argument against the code. No release has it. Sponsors have since been removed, and `a31a8a6e` has these tests.
 
 **How it showed.** B stopped in order, and C gave it a token. In two ways B then went on without C, and confirmed an erase. When B's disk from the stop was put back, C vouched for it, and a get returned the erased record.
 

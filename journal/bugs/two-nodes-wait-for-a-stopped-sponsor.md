@@ -1,4 +1,4 @@
-# Open: two of three nodes wait for a stopped sponsor
+# Two of three nodes wait for a stopped sponsor
 
 **Found by** the simulator, and shown on real processes by a tester of [sponsors](../sponsors.md). Version 7 does not have it.
 
@@ -7,8 +7,4 @@
 **Cause.** The second took a token from the third. It cannot know that its sponsor has stopped, or that no copy of its disk has been vouched for.
 
 **Not fixed.** The sponsor has nobody left to tell that it stops. To go on by the witness alone brings erased records back, as the planted bug `witness-spares-the-verdict` shows.
-Sponsors were kept, since this takes two nodes' absence in turn, and the bug that they end took one death and one reboot.
-
-After `declare-lost` only the node's log had named the wait. Now `lethe node status` and the readiness probe do.
-
-**Tests.** `TestANodeThatWaitsForItsLostSponsorSaysSo`. Expected to fail: `TestTheFirstTwoOfThreeNodesThatStoppedInTurnServe`.
+It ended when sponsors were removed. `a31a8a6e` has its test.

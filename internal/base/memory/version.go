@@ -155,9 +155,6 @@ const (
 	// NotedReceipts has the evidence hold what the feed and receipts say, so that a repair keeps that.
 	NotedReceipts = SteadyVersion
 
-	// SponsoredStops has one of three nodes vouch for the store of another that has stopped in order.
-	SponsoredStops = SteadyVersion
-
 	// MarkedStores has a node mark its store with the floor, so that older binaries stop before they open it.
 	MarkedStores = SteadyVersion
 

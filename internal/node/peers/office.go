@@ -245,7 +245,7 @@ func (o *Office) Receive(mail *wire.Mail, reader Reader, now time.Duration) {
 		case letter.Topic == wire.GenerationTopic:
 			current = o.checkGenerations(mail.From, letter, now)
 		case o.holdsUpFounding(mail, letter, now):
-		case (letter.Topic == wire.AskTopic || letter.Topic == wire.VerdictAskTopic) && o.generations.unsynced > 0: // it asks again
+		case letter.Topic == wire.AskTopic && o.generations.unsynced > 0: // it asks again
 		case current || letter.Topic == wire.BarredTopic: // the sender follows no news of a node that it has barred
 			reader.Open(mail.From, letter, now)
 		}

@@ -49,18 +49,6 @@ func (r *Replica) Rejoin(now time.Duration) error {
 	return r.beginRejoin()
 }
 
-// OnHold reports whether the replica is still held.
-func (r *Replica) OnHold() bool { return r.rejoin != nil && r.rejoin.held }
-
-// Release is for a held replica whose disk turns out to be current.
-func (r *Replica) Release() error {
-	if !r.OnHold() {
-		return nil
-	}
-	r.rejoin = nil
-	return r.startRaft()
-}
-
 func (r *Replica) beginRejoin() error {
 	r.rejoin, r.log.Header.Vouched = &rejoin{round: uint64(r.env.Jitter(never))}, false
 	return r.saveHeader()

@@ -74,7 +74,7 @@ type Config struct {
 	Group       wire.GroupID
 	wire.Roster           // to begin with, unless the store has one; the replica keeps it current
 	DiskCurrent bool      // the disk is known to be as the last process left it
-	Held        bool      // such a replica asks as if it rejoined, but changes nothing until Rejoin or Release
+	Held        bool      // such a replica asks as if it rejoined, but changes nothing until Rejoin
 	QuorumReads bool      // take no leader lease
 	Thrift      *Thrift   // the node's; without one, every append leaves at once
 	Budget      *Budget   // the node's; without one, only Raft's bounds hold

@@ -233,8 +233,8 @@ def test_two_nodes_of_four_serve_their_shards_after_a_restart() -> None:
     promise(within(40, served), "a majority of their shards' replicas is up, and no owner is served")
 
 
-def promise_saves_after_a_reboot(c: Cluster, node: int, how: signal.Signals = signal.SIGTERM) -> None:
-    end(c.nodes[node], how)
+def promise_saves_after_a_reboot(c: Cluster, node: int) -> None:
+    end(c.nodes[node])
     c.lose_witnesses()
     c.start_node(node)
     puts = [{"owner": str(owner), **record("note")} for owner in range(20)]  # a lease lets reads be served for a moment
@@ -251,25 +251,14 @@ def test_a_shard_serves_after_one_nodes_death_and_anothers_reboot() -> None:
     promise_saves_after_a_reboot(c, 2)
 
 
-def test_three_nodes_serve_after_a_death_and_each_survivors_orderly_reboot() -> None:
-    c = Cluster(nodes=3)
-    c.put("ana", "note")
-    end(c.nodes[3], signal.SIGKILL)
-    time.sleep(3)
-    for node in 2, 1, 2:
-        promise_saves_after_a_reboot(c, node)
-
-
 @open_bug
-@pytest.mark.parametrize(("nodes", "apart", "how"), [(3, 5, signal.SIGKILL), (5, 0, signal.SIGTERM)])
-def test_a_shard_serves_after_a_death_and_a_reboot_without_a_sideline(
-    nodes: int, apart: float, how: signal.Signals
-) -> None:
+@pytest.mark.parametrize(("nodes", "apart"), [(3, 5), (5, 0)])
+def test_a_shard_serves_after_a_death_and_a_reboot_without_a_sideline(nodes: int, apart: int) -> None:
     c = Cluster(nodes=nodes)
     c.put("ana", "note")
     end(c.nodes[3], signal.SIGKILL)
     time.sleep(apart)
-    promise_saves_after_a_reboot(c, 2, how)
+    promise_saves_after_a_reboot(c, 2)
 
 
 @open_bug

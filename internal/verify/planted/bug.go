@@ -45,7 +45,7 @@ var (
 type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
-	savedBugs, absenteeBugs, sponsorBugs, sidelineBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
+	savedBugs, absenteeBugs, sidelineBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, vaultBugs, incrementBugs, moveBugs, swapBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, certificateBugs, shareBugs, packageBugs, pagingBugs, langGraphBugs, steadyEntryBugs, closingBugs, feedBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,

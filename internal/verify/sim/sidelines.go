@@ -65,7 +65,6 @@ type plotting struct {
 	Plots     bool
 	OnlyPlots bool
 	Swaps     bool // see FirstSwappingSeed
-	Sponsors  bool // see FirstSponsoringSeed
 }
 
 func (p *profile) drawPlotting(d dice) {

@@ -71,13 +71,6 @@ func TestFaultsAtEachStepOfASwap(t *testing.T) {
 	}
 }
 
-func TestSponsoredReboots(t *testing.T) {
-	longtest.Mark(t)
-	if total := sweep(t, sim.Seeds(sim.FirstSponsoringSeed, 24)); total.Cases[sim.SponsorVouched] == 0 {
-		t.Errorf("there was no case of: %s", sim.SponsorVouched)
-	}
-}
-
 func TestSeedsThatOnceFailed(t *testing.T) {
 	longtest.Mark(t)
 	text, err := os.ReadFile("testdata/failed-seeds.txt")
