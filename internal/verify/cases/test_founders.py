@@ -5,7 +5,8 @@ import signal
 import time
 
 from harness import Cluster, end, until, within
-from verdict import promise
+from test_operations import SECRET, holds_secret
+from verdict import open_bug, promise
 
 
 def test_founders_with_empty_disks_found_no_second_cluster() -> None:
@@ -66,3 +67,22 @@ def test_of_two_that_take_one_place_without_a_control_group_one_stops() -> None:
         until(lambda: (c.folder(twin) / "store").exists())  # noqa: B023
     c.start_node(2)
     promise(within(60, lambda: any(c.nodes[twin].poll() for twin in (4, 5))), "two processes run as node 3")
+
+
+@open_bug
+def test_receipts_wait_for_a_disk_that_ran_only_without_a_control_group() -> None:
+    c, owners = Cluster("--purge-within=2s", nodes=7, shards=7), [f"owner{n}" for n in range(60)]
+    for owner in owners:
+        c.put(owner, "note", SECRET)
+    stopped = (2, 3, 4, 7)
+    for node in stopped:
+        end(c.nodes[node], signal.SIGKILL)
+    c.join(8, "--id=7")
+    until(lambda: holds_secret(c.folder(8)))
+    end(c.nodes[8], signal.SIGKILL)
+    for node in stopped:
+        c.start_node(node)
+    until(c.serves)
+    receipts = [c.erase(owner) for owner in owners]
+    purged = within(90, lambda: all(c.receipt(each)["state"] == "purged" for each in receipts))
+    promise(not (purged and holds_secret(c.folder(8))), "the receipts say purged, and the other disk has the text")
