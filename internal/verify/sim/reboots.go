@@ -31,7 +31,10 @@ func (w *world) rebootBesideSilence(m *machine) bool {
 	})
 	cutOff(silent, w.between(3*time.Second, 6*time.Second))
 	cutOff(third, w.between(0, 4*time.Second))
-	w.after(nil, 0, func() { w.swapDisk(m, stopped) })
+	w.after(nil, 0, func() {
+		m.image = stopped
+		w.oldDisk(m)
+	})
 	cutOff(silent, w.between(time.Second, 5*time.Second))
 	return true
 }
