@@ -13,7 +13,7 @@ from conftest import dev, migrate
 from test_adapters import Adk, on_a_loop, stored
 from turns import SECRET, Model, run_adk
 
-from lethe import AsyncLethe, InvalidRequestError, Lethe, OutcomeUnknownError
+from lethe import AsyncLethe, EraseKey, InvalidRequestError, Lethe, OutcomeUnknownError
 
 
 def entry(text, id=None):
@@ -607,6 +607,37 @@ async def test_a_turn_may_delete_a_session_that_it_has_read(lethe, other, owner)
     assert await adk.get("health")
     await adk.sessions.delete_session(**adk.user, session_id="health")
     await adk.say(trip, "It is gone")
+
+
+@pytest.mark.parametrize("kind", ["session", "memory"])
+def test_its_delete_spares_an_append_that_is_made_before_the_reply(endpoint, other, owner, monkeypatch, kind):
+    """As ADK's buffer makes one."""
+    from lethe import _calls
+
+    async def turn(lethe, _, owner):
+        adk, appends = Adk(lethe, owner), []
+        await without_context(adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "health")]))
+        await without_context(adk.create("health"))
+        await adk.say(trip := await adk.create(), "Forget my health")
+        assert await adk.get("health") and await adk.recall(SECRET)
+        name = "erase_namespace" if kind == "session" else "batch"
+        send = getattr(_calls, name)
+
+        def with_a_late_reply(*args, **options):
+            reply = yield from send(*args, **options)
+            if not appends and (kind == "session" or isinstance(args[2][-1], EraseKey)):
+                appends.append(without_context(adk.say(trip, "One moment")))
+                yield 0.3
+            return reply
+
+        monkeypatch.setattr(_calls, name, with_a_late_reply)
+        if kind == "session":
+            await adk.sessions.delete_session(**adk.user, session_id="health")
+        else:
+            await adk.memory.delete_memory(**adk.user, memory_id="health")
+        await appends[0]
+
+    on_a_loop(turn)(endpoint, other, owner)
 
 
 @on_a_loop

@@ -362,6 +362,7 @@ const MADE_OTHERWISE = {
   "without content": () => new AIMessage({ tool_calls: [{ id: "1", name: "book", args: {} }] }),
   "with more in a call": () => new AIMessage({ contentBlocks: blocks(), tool_calls: [CUSTOM_CALL] }),
   "with half a token": () => new AIMessage({ content: "Booked", usage_metadata: { input_tokens: 1.5 } }),
+  "a user's, with a number for a name": () => new HumanMessage({ content: "Booked", name: 5 }),
   "cut within an emoji": () => new AIMessage("Booked 😀".slice(0, -1)),
 };
 

@@ -2,8 +2,8 @@
 
 import asyncio
 import threading
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -84,7 +84,7 @@ class Work:
     async def arun(self, plan: Plan[T], *, writes: bool) -> T:
         if not writes:
             return await self.client._arun(plan)
-        async with self._async_turns.setdefault(asyncio.get_running_loop(), asyncio.Lock()):
+        async with writing_alone([self]):
             return await self.client._arun(plan)
 
     def overlook_anchors(self, anchors: Labels, anchored: Labels) -> None:
@@ -230,3 +230,12 @@ class Work:
     def _versions(self, memories: Sequence[Memory]) -> list[tuple[Name, int, Kind]]:
         named = ((name_of(each), each) for each in memories)
         return [(name, each.revision, self._kind_at(name, is_derived=each.derived)) for name, each in named]
+
+
+@asynccontextmanager
+async def writing_alone(works: Iterable[Work]) -> AsyncIterator[None]:
+    """Takes their turns to write, always in one order."""
+    async with AsyncExitStack() as turns:
+        for work in sorted(set(works), key=id):
+            await turns.enter_async_context(work._async_turns.setdefault(asyncio.get_running_loop(), asyncio.Lock()))
+        yield

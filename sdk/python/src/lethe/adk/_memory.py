@@ -26,7 +26,7 @@ from .._session import Plan
 from .._user.layout import HEAD
 from .._user.log import race
 from .._user.reading import QUERY_CHARACTERS
-from .._user.work import Work, lifetime_of
+from .._user.work import Work, lifetime_of, writing_alone
 from . import _deleted, _state
 from ._progress import Progress
 from ._sessions import LetheSessionService
@@ -105,9 +105,10 @@ class LetheMemoryService(BaseMemoryService):
         try:
             await work.arun(_deleted.mark(work, app_name, memory_id), writes=True)
         finally:  # an erase may work where a put does not, as on a full disk
-            [erased] = await work.arun(work.batch([erase]), writes=True)
-            for turn in turns:  # one may delete a memory that it has recalled, and go on
-                turn.note(lambda turn: turn.log.work.excuse_key(erased, erase))
+            async with writing_alone([work, *(turn.log.work for turn in turns)]):
+                [erased] = await work.client._arun(work.batch([erase]))
+                for turn in turns:  # one may delete a memory that it has recalled, and go on
+                    turn.note(lambda turn: turn.log.work.excuse_key(erased, erase))
 
     def _current(self, app_name: str, user_id: str) -> Visit | None:
         visit = current.get()

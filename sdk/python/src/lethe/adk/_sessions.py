@@ -32,7 +32,7 @@ from .._user.held import Kind
 from .._user.layout import HEAD
 from .._user.log import Log, View, race
 from .._user.reading import Snapshot, Wanted, read_whole
-from .._user.work import Work, lifetime_of
+from .._user.work import Work, lifetime_of, writing_alone
 from . import _state
 from ._deadline import UserDeadline
 from ._visits import (
@@ -130,15 +130,16 @@ class LetheSessionService(BaseSessionService):
     async def delete_session(self, *, app_name: str, user_id: str, session_id: str) -> None:
         visit = self._visit(app_name, user_id, session_id.strip() or " ")
         namespace, turns = visit.log.namespace, self._known_turns(app_name, user_id)
-        erased = await self._client._arun(visit.log.clear())
 
         def excuse(turn: Visit) -> None:
             """One may delete another session that it has looked at, and go on."""
             if namespace in turn.looked_at and namespace != turn.log.namespace:
                 turn.log.work.excuse(erased, namespace)
 
-        for turn in turns:
-            turn.note(excuse)
+        async with writing_alone(turn.log.work for turn in turns):
+            erased = await self._client._arun(visit.log.clear())
+            for turn in turns:
+                turn.note(excuse)
 
     async def get_user_state(self, *, app_name: str, user_id: str) -> dict[str, Any]:
         state = await self._client._arun(_state.read_shared(self._client, self._owner(app_name, user_id), app_name))

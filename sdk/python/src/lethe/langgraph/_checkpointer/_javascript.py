@@ -8,7 +8,8 @@ import json
 from collections.abc import Callable
 from typing import Any
 
-from langchain_core.messages import AIMessage, AIMessageChunk, BaseMessage, ToolMessage, ToolMessageChunk
+from langchain_core import messages
+from langchain_core.messages import BaseMessage
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, TASKS, _DeltaSnapshot
 
@@ -21,7 +22,9 @@ _ESCAPED = "__lc_escaped__"
 _PACKED_INTEGERS = range(-(2**63), 2**64)
 _SET_ASIDE = "lethe:message"
 _MESSAGES: dict[str, type[BaseMessage]] = {
-    kind.__name__: kind for kind in (AIMessage, AIMessageChunk, ToolMessage, ToolMessageChunk)
+    name: getattr(messages, name)
+    for role in ("Human", "AI", "System", "Tool", "Chat", "Function")
+    for name in (f"{role}Message", f"{role}MessageChunk")
 }
 _JOIN = "join:"  # begins the name of a channel that waits for several nodes
 
