@@ -8,7 +8,7 @@ A text that was cut within an emoji became three replacement characters, and Pyt
 **Cause.** A snapshot [in Python's form](a-turn-in-one-language-changed-the-others-messages.md) took the fields that a message was made with, and those need not include `content`. MessagePack's library writes half a surrogate pair as invalid UTF-8. JavaScript validates no message, and Python validates those in JSON.
 
 **Fix.** The form always has the message's content. A message with half a pair has no such form, so its snapshot takes JSON. Python finds the blocks in the snapshots that are stored already, and takes no content for an empty list, as JavaScript does.
-An AI's or a tool's message that validation refuses is taken as it is, as LangGraph does with MessagePack. To drop the unknown fields instead would have lost them at Python's next snapshot.
+A message that validation refuses is taken as it is, as LangGraph does with MessagePack. To drop the unknown fields instead would have lost them at Python's next snapshot.
 
 The tests then failed on the oldest LangChain.js, whose own loader empties an `AIMessage` that was made of blocks, with any saver. The stored JSON is whole, so the saver now hands that loader the blocks as the content.
 

@@ -15,7 +15,7 @@
 **Cost.** A `reset` makes one more filtered read of the messages.
 
 **The former name.** Given as the `user_id`, it counts as a guest's and has anchors of its own. So its delete by keys missed what was derived from the owner's expired memories. The owner's memories now have the anchors of their `user_id` too.
-That doubles their anchors, to two without other ids and eight with both, and each counts among the 1,024 ancestors of what is derived from them. An add saves its messages three to a batch.
+That doubles their anchors, to two without other ids and eight with both, and each counts among the 1,024 ancestors of what is derived from them: one record took at most 204 memories of different runs and one agent. An add saves its messages three to a batch.
 To erase the owner's anchor instead would take the present name's memories. One anchor whose key is the name, in a namespace for the ids, would cost nothing, but `623c70bf`'s delete would miss it.
 
 **Still open.** A memory that `623c70bf` has saved has only the owner's anchors, and once it has expired nothing says under which name.

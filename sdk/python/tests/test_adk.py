@@ -13,7 +13,7 @@ from conftest import dev, migrate
 from test_adapters import Adk, on_a_loop, stored
 from turns import SECRET, Model, run_adk
 
-from lethe import AsyncLethe, EraseKey, InvalidRequestError, Lethe, OutcomeUnknownError
+from lethe import AsyncLethe, EraseKey, InvalidRequestError, Lethe, OutcomeUnknownError, StaleEpochError
 
 
 def entry(text, id=None):
@@ -619,7 +619,8 @@ def test_its_delete_spares_an_append_that_is_made_before_the_reply(endpoint, oth
         await without_context(adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "health")]))
         await without_context(adk.create("health"))
         await adk.say(trip := await adk.create(), "Forget my health")
-        assert await adk.get("health") and await adk.recall(SECRET)
+        assert await adk.get("health")
+        assert await adk.recall(SECRET)
         name = "erase_namespace" if kind == "session" else "batch"
         send = getattr(_calls, name)
 
@@ -638,6 +639,76 @@ def test_its_delete_spares_an_append_that_is_made_before_the_reply(endpoint, oth
         await appends[0]
 
     on_a_loop(turn)(endpoint, other, owner)
+
+
+@pytest.mark.parametrize("deleter", ["another", "turn"])
+def test_a_turn_whose_appends_another_task_makes_is_known_in_other_apps(endpoint, other, owner, deleter):
+    """As behind ADK's buffer."""
+    from google.adk.errors import StaleSessionError
+
+    async def turn(lethe, _, owner):
+        adk, clinic = Adk(lethe, owner), Adk(lethe, owner)
+        clinic.user["app_name"] = "clinic"
+        await without_context(clinic.create("health", title=SECRET))
+        await without_context(adk.say(trip := await adk.create(), "Hello"))
+        if deleter == "another":
+            await adk.get("earlier")
+        assert await clinic.get("health")
+        delete = clinic.sessions.delete_session(**clinic.user, session_id="health")
+        await (delete if deleter == "turn" else without_context(delete))
+        with nullcontext() if deleter == "turn" else pytest.raises(StaleSessionError):
+            await adk.say(trip, SECRET)
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_turn_saves_no_memory_in_another_app_before_its_first_event_either(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk = Adk(lethe, owner)
+    trip = await adk.create()
+    other.clear_owner(adk.owner)
+    with pytest.raises(StaleSessionError):
+        await adk.memory.add_memory(app_name="clinic", user_id=trip.user_id, memories=[entry(SECRET)])
+
+
+@on_a_loop
+async def test_a_buffered_turn_that_has_ended_stops_no_later_save(lethe, other, owner):
+    from google.adk.sessions import BufferedSessionService
+
+    async def remember(callback_context):
+        await callback_context.add_memory(memories=[entry("I fly")])
+
+    adk = Adk(lethe, owner)
+    buffered = BufferedSessionService(adk.sessions)
+    for id in "abc":
+        other.clear_owner(adk.owner)
+        await run_adk(buffered, "ana", id, "Hello", Model(lambda _: None), adk.memory, before_agent_callback=remember)
+        await buffered.flush()
+    assert await adk.recall("fly") == ["I fly"]
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="that session's delete counts as another's")
+@on_a_loop
+async def test_a_turn_may_delete_a_recalled_memory_and_an_unread_session(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    async def earlier():
+        event = await adk.say(session := await adk.create("health"), SECRET)
+        await adk.memory.add_session_to_memory(session)
+        return event.id
+
+    adk = Adk(lethe, owner)
+    id = await without_context(earlier())
+    await adk.say(trip := await adk.create(), "Forget my health")
+    assert await adk.recall(SECRET)
+    await adk.memory.delete_memory(**adk.user, memory_id=id)
+    await adk.sessions.delete_session(**adk.user, session_id="health")
+    try:
+        await adk.say(trip, "It is gone")
+    except StaleSessionError as refusal:
+        raise refusal.__cause__ from None
 
 
 @on_a_loop

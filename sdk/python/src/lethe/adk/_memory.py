@@ -30,7 +30,7 @@ from .._user.work import Work, lifetime_of, writing_alone
 from . import _deleted, _state
 from ._progress import Progress
 from ._sessions import LetheSessionService
-from ._visits import Visit, as_stale, current, possible_callers, stale
+from ._visits import Visit, as_stale, current, is_known, possible_callers, stale
 
 _AT_ONCE = 12  # memories in a batch, which may have 8 MiB
 _MOST_CHARACTERS = 100_000  # of an event's memory, so that it fits in a record
@@ -93,7 +93,7 @@ class LetheMemoryService(BaseMemoryService):
         work = self._work(app_name, user_id)
         search = Search(_memories(app_name), query=_whole(query[:QUERY_CHARACTERS]))  # it may be a user's whole message
         [page] = await work.arun(work.batch([search]), writes=False)
-        for visit in self._callers_beside(work, app_name, user_id):
+        for visit in {*self._callers_beside(work, app_name, user_id), *self._known_beside(work, app_name, user_id)}:
             visit.note(lambda turn: turn.log.work.hold_memories(page, page.memories))
         return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
 
@@ -101,7 +101,7 @@ class LetheMemoryService(BaseMemoryService):
         if not memory_id:
             return
         work, erase = self._work(app_name, user_id), EraseKey(_memories(app_name), memory_id)
-        turns = [turn for turn in self._sessions._known_turns(app_name, user_id) if turn.log.work is not work]
+        turns = self._known_beside(work, app_name, user_id)
         try:
             await work.arun(_deleted.mark(work, app_name, memory_id), writes=True)
         finally:  # an erase may work where a put does not, as on a full disk
@@ -116,14 +116,20 @@ class LetheMemoryService(BaseMemoryService):
 
     def _work(self, app_name: str, user_id: str) -> Work:
         """That of the turn which calls, so that what it recalls is under its session's guard."""
-        if not (visit := self._current(app_name, user_id)):
+        visit = current.get()
+        is_ours = self._current(app_name, user_id) or visit in self._sessions._known_turns(app_name, user_id)
+        if not (visit and is_ours):
             return self._sessions._work(app_name, user_id)
         visit.catch_up()
         return visit.log.work
 
+    def _known_beside(self, work: Work, app_name: str, user_id: str) -> list[Visit]:
+        return [turn for turn in self._sessions._known_turns(app_name, user_id) if turn.log.work is not work]
+
     def _callers_beside(self, work: Work, app_name: str, user_id: str) -> list[Visit]:
         callers = possible_callers(lambda visit: self._sessions._is_for(visit, app_name, user_id))
-        callers += self._sessions._known_turns(app_name, user_id)
+        # A buffer keeps the Sessions of ended turns, which would stop every save after an erase.
+        callers += filter(is_known, self._sessions._known_turns(app_name, user_id))
         return [visit for visit in dict.fromkeys(callers) if visit.log.work is not work]
 
     async def _save(self, work: Work, app_name: str, user_id: str, plan: Callable[[list[Work]], Plan[None]]) -> None:

@@ -104,7 +104,7 @@ _turns: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_turns", default=())
 """The last few that it has appended to. Their turns may go on, though a callback has turned to another session."""
 
 _waiting: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_waiting", default=())
-"""Those that it has read, and not appended to. A plugin's on_user_message_callback runs before a turn's first event."""
+"""Those that it has read, and not itself appended to, as in a plugin's on_user_message_callback or behind a buffer."""
 
 _present: WeakValueDictionary[Visit, _Presence] = WeakValueDictionary()
 _present_lock = threading.Lock()
@@ -122,7 +122,9 @@ def note_read(visit: Visit) -> None:
 
 def waiting_visits() -> list[Visit]:
     recent = elapsed() - _LONGEST_SILENCE
-    return [each for each in _waiting.get() if not each.appended_at and each.began > recent and each in _present]
+    visits = [each for each in _waiting.get() if (each.appended_at or each.began) > recent and each in _present]
+    overtaken = set([each for each in visits if each.appended_at][:-_MOST_TURNS])
+    return [each for each in visits if each not in overtaken]
 
 
 def share(hold: Callable[[Visit], None], visits: Iterable[Visit]) -> None:
@@ -145,6 +147,7 @@ def note_append(visit: Visit) -> None:
     elif not is_known(visit):
         visit.home = None
     _turn_to(visit)
+    _waiting.set(tuple(each for each in _waiting.get() if each is not visit))
     others = [each for each in _turns.get() if _session_of(each) != _session_of(visit)]  # it has overtaken the rest
     _turns.set((*others, visit)[-_MOST_TURNS:])
 
