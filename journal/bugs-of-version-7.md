@@ -203,3 +203,92 @@ More forms that `8f6e57b7` passes over were added: a time in a mark, fields in t
 - `.ci/overload` failed one of two runs, with a gateway at 63% where it demands 70.
 - Twice a backup to SeaweedFS on two starved cores made no end within 150 s, once before the change to its chunks and once after. The logs were not kept, and it did not recur.
 - The second full CI, at `ae8a03b7`, failed by seed 146, which showed [a bug of part 1](bugs/a-waiting-call-waits-again-for-each-look.md). Its fix came after the last tester.
+
+## Part 3: store version 8
+
+`623c70bf` is the last release of version 7. The scripts of the roll from version 6 hold there, and `test_roll_from_6.py` keeps three of them. `.ci/upgrade` rolls from it and from `8f6e57b7`, and back.
+
+### What is fixed
+
+| Area | Rules that now hold |
+|---|---|
+| Moves, from floor 8 | Voters change by [joint consensus](membership.md), in the control group too. `declare-lost` and `repair` heed a swap that is only logged. |
+| The window | Older binaries stop at a mark before they open a store. Floor 8 fences the 0.7 packages and older command lines. What served floor 6 is gone, which was about 270 lines. |
+| Entries, from floor 8 | Closed names outlast a re-key, an owner's templates go with their keys, and `found`, fingerprints and filters are right. One tenant's marks refuse fewer lines of another. |
+| Repairs, from floor 8 | An erase takes its owner's latest records along, as [an escort](escorts.md). The feed and purged receipts outlast a repair. The drill has `repair`. |
+| Restores | A lost mark undoes no erase. From floor 8 a backup keeps its retention, an outcome its epoch, and erases their proofs after wrong clocks. Two losses of increments after wrong clocks are mended. |
+| At any floor | A join by id needs no control group. A distant client recovers from stalls. Batches that read keep within memory. A backup ends over a slow link. |
+
+### What was built and undone
+
+| Change | Why |
+|---|---|
+| [Sponsors](sponsors.md), for a death and an orderly reboot among three | A tester brought an erased record back in three ways, and nodes that were stopped in turn no longer served. |
+| Fewer handshakes for a busy key at a gateway with TLS | It kept out a second key at the same address, and did not help the first. |
+| A fence for every caller that names its process and sends no charset | It would have refused programs that follow the manual. |
+
+### What is open
+
+[The known issues](../docs/known-issues.md) have them all. They grew, since 32 bugs that had been filed as limits or only in the journal got a test and a row.
+A move can still tear in rarer cases, among them the savers' conversations and imports whenever increments fail. Cut-off empty founders still found a second cluster; no attempt was made here.
+
+**This part's changes caused or widened these:**
+
+- A node that runs on a new disk only while the control group is down is unknown to receipts. `623c70bf` has that by `--peers`, and the join by id now has it too. That fix stays, since without it the cluster was down.
+- A target that keeps failing to return the escorts' key delays erases.
+
+No fix was tried for zones of 3, 1 and 1 nodes, a partial cut beside a reboot, or the calls that wait after a zone returns. Floods of large writes, a replica that stays behind and a backup on full disks were tried or analysed, and stay open.
+The control leader's two leads were built, but its choke was never reproduced, so nothing shows that they end it.
+
+### The testers
+
+Three began at once, and tested for 57 to 69 minutes, with their mends in between.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core and part 2's changes, with a record against the promises | 3, mended | 29 runs, about 1.17 million calls and over 1,070 faults. At floor 8 its backup runs judge less, since a lowered epoch ends the check of an owner's order. |
+| Clients and connectors | 8; four mended | 227,497 calls under 541 faults, 195 re-keys and 31 restores |
+| The operator's tools | 3; two mended. One lost all increments. | 44 chained restores, 62 damaged targets, 18 repairs and 13 straight rises |
+
+The last also stalled a backup to SeaweedFS twice, both times by that server: it ran out of volumes, or shared sockets with another.
+
+Each group of fixes then had a new tester for 30 minutes or more on real processes. Every group but the stall's had caused or left bugs.
+
+| Fixes | Finds | The worst | Mends tested again |
+|---|---|---|---|
+| Swaps | 2, mended | `declare-lost` amid a swap ended the control group. 225 aimed faults and 385,000 calls showed no wrong answer. | No |
+| Escorts and repairs | 6; five mended | **A revival, a loss,** and conversations that could not be read | Yes |
+| Restores | 3, mended | **Two revivals,** from the fix for prunes | No |
+| Entries and the window | 3, mended | A filtered list kept floor 7's matches | No |
+| Sponsors, the stall and the backup's pace | 5, all in sponsors | **Three revivals** | Removed |
+| Limits, and the join by id | 4; two mended, one undone | A batch lost its read of what it erased | No |
+
+### Tests that were replaced
+
+[Another page](eased-tests.md) has the older eased tests, and [one the promises](promises-restored.md): of 36 that were weaker, 21 hold, four hold but for one case, and 11 are listed as bugs.
+
+| Test | Review |
+|---|---|
+| Those of floor 6, moved or deleted | Five checks had been lost, and are restored. The simulator demands no `needs_floor` any more. |
+| The replica's, moved to floor 8 | Eight had lost their run at floor 7, and a planted bug survived a ninth. Restored. |
+| The closed name, the audit trail, the mail that is lost, the collision; the shard's model of cursors | As strict |
+| The drill's request that comes too soon | Rightly deleted. No step of the drill meets version 8's refusals. |
+| Part 2's unreviewed ones | As strict, by reading, but for `move_test.go` |
+| The batch whose memory grows, which now fills its room; the rollback's proof, narrowed to the re-key's names | Not reviewed |
+| The benchmark's rest of 12 s | Not as strict. The cost that it omits has a row. |
+
+### Costs
+
+| Change | Cost |
+|---|---|
+| Swaps | One more heartbeat. A rejoin amid one needs every member of three. |
+| Closed names | An owner's first write by a renamed name took 5.1 ms against 3.0, and needs a second shard. With two of six nodes paused, 18 of 40 such owners failed, against 11. |
+| Escorts | Records reach the target even without increments. A repair is refused beyond 15 MB of them, which a busy owner wrote in 6 s. An erase just after a put got quicker on S3, from 321 to 113 ms. |
+| Purged receipts | None is added while the target is away |
+| A distant client after stalls | No call fails, but the slowest take 3 to 5 s, against 1.5 with `8f6e57b7` |
+| Machines | None was borrowed, and no quiet benchmark ran. All figures are from a crowded machine. |
+
+### Bad runs
+
+- The work was gathered on a branch, which was red for most of an hour while the tests moved to floor 7. The deletion of floor 6 broke the simulator's old seeds, and the shard's model tests.
+- The first run of the planted bugs left two uncaught: one by a seed that failed without it, and one that a swap hides.
