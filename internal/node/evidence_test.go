@@ -221,7 +221,7 @@ func TestTheStatusShowsAShardsTroubleWithTheTarget(t *testing.T) {
 	}
 }
 
-// A laggingTarget hides a shard's marks twice after its next shipment: from that shard, which tidies them, and from its child.
+// A laggingTarget hides a shard's marks three times after its next shipment: from that shard, which tidies them, and twice from its child.
 type laggingTarget struct {
 	backup.Bucket
 	c       *cluster
@@ -237,7 +237,7 @@ func (l *laggingTarget) Put(name string, data []byte) error {
 }
 
 func (l *laggingTarget) List(prefix string) ([]string, error) {
-	if strings.HasSuffix(prefix, l.marks) && l.shipped && l.hidden < 2 {
+	if strings.HasSuffix(prefix, l.marks) && l.shipped && l.hidden < 3 {
 		l.hidden, l.askedAt = l.hidden+1, l.c.now
 		return nil, nil
 	}
@@ -256,7 +256,7 @@ func TestAChildThatOvertakesItsParentsEvidenceTriesAgainAtOnce(t *testing.T) {
 		notes, _ := target.List(fmt.Sprintf("%s%d/notes/", streams[0], child))
 		return len(notes) > 0
 	})
-	if took := c.now - lagging.askedAt; lagging.hidden < 2 || took > 200*time.Millisecond {
+	if took := c.now - lagging.askedAt; lagging.hidden < 3 || took > 200*time.Millisecond {
 		t.Errorf("that took %s", took)
 	}
 }

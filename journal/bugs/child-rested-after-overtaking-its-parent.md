@@ -8,4 +8,6 @@
 
 **Fix.** After such a first failure the child tries again at its next tick. The seed takes another course with the fix, so the test is the evidence.
 
+**Again.** Seed 1215 showed the same when the parent's note was later still, since the second failure had the whole rest. Now a child rests for half as long as it has been failing. That seed keeps its course, and the batch takes 270 ms where it took 680.
+
 **Test.** `TestAChildThatOvertakesItsParentsEvidenceTriesAgainAtOnce`.

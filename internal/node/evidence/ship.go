@@ -266,12 +266,12 @@ func (s *Shipper) openCanvass(c *canvass, now time.Duration) {
 var errUnanswered = errors.New("no other node has said that it finds the evidence at the target")
 
 func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.Duration) {
-	rest := Retry
-	if shipment.AwaitsParent() && s.failure == nil { // most likely it has only overtaken the parent's
-		rest = 0
-	}
 	s.noteOutcome(shipment, err, now)
 	if err != nil {
+		rest := Retry
+		if shipment.AwaitsParent() { // most likely it has only overtaken the parent's, so its rests begin short
+			rest = min((now-s.failingSince)/2, Retry)
+		}
 		s.busy, s.retryAt = false, now+rest
 		return
 	}
