@@ -28,7 +28,8 @@ An **escort** is rows, and not changes: the live records that the owner has put 
 | A busy owner would send the same records with each erase | The leader remembers how far each owner's have gone. |
 | A step of a conversation needs those before it, and an imported line its evidence | [Neither goes](bugs/an-escort-spoiled-a-conversation.md). The erase waits for their increments. |
 | An escort gives its thread a later deadline | A record that has left the thread [stays out of it](bugs/an-escort-extended-a-record-that-had-left-its-thread.md). |
-| A large escort is slow to arrive | After 1.5 s the notes [go again](bugs/an-escort-stopped-erases-on-a-slow-link.md) with at most 64 KB, as do all until that upload ends. |
+| A large escort is slow to arrive | After 1.5 s the notes [go again](bugs/an-escort-stopped-erases-on-a-slow-link.md) with at most 4 KB, as do all until that upload ends. [Their runs have other names](bugs/overtaking-an-escort-stalled-erases-and-lost-a-move.md). |
+| The key is damaged | The next shipment [replaces it](bugs/a-bad-key-of-escorts.md). |
 | A full target keeps its last room for erases | Up to 4 KB may use it. Larger escorts stay behind. |
 
 ## Cost
@@ -40,6 +41,7 @@ After a gap, a restore may have an owner's later record without an earlier one.
 
 ## Left open
 
+- An escort can [leave a hole in a thread](bugs/an-escort-leaves-a-hole-in-a-thread.md).
 - A restore to an earlier time takes later erases and no later puts, as it is asked to.
 - A full target gets no escort of over 4 KB. To send it would spend the room of other erases. Two failed writes make a target count as full, until its reserve is refilled.
 - A put that came over 10 s or 2 MB before its erase is kept only by increments, which a repair does not read.

@@ -73,16 +73,17 @@ func readEscortKey(b Bucket, name string) (escortKey, error) {
 	return escortKeyIn(name, objects[0]), nil
 }
 
-// makeEscortKey returns the key of whichever shard comes first. Erases go on without one, unless the target is silent.
+// makeEscortKey returns the key of whichever shard comes first, also in place of a damaged one. Erases go on without one, unless the target is silent.
 func makeEscortKey(b Bucket, stream uint64, backup memory.Time, random func([]byte)) (escortKey, error) {
 	name, drawn := escortKeyName(backup, stream), make([]byte, escortKeyBytes+8)
 	random(drawn)
 	f := fence{stream, backup, binary.BigEndian.Uint64(drawn[escortKeyBytes:])}
+	object := pack(name, drawn[:escortKeyBytes])
 	err := onReserve(b, func() error {
 		f.nonce += maxSwaps
-		err := f.complete(b, name, pack(name, drawn[:escortKeyBytes]))
+		err := f.mend(b, name, object)
 		if errors.Is(err, ErrChanged) { // another shard's placeholder has come first
-			err = f.complete(b, name, pack(name, drawn[:escortKeyBytes]))
+			err = f.mend(b, name, object)
 		}
 		if errors.Is(err, errDeleted) {
 			return nil

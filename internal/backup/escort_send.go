@@ -16,10 +16,8 @@ const (
 	escortRows         = 4 * wire.MaxOps // of one owner
 	escortBytes        = wire.MaxRequestBytes + earlierEscortBytes
 	earlierEscortBytes = 2 << 20 // beyond that, only what was written with its erases or later
-	// So much costs about as much room as the evidence itself, and may use the reserve of a full target.
-	smallEscortBytes = 4 << 10
-	// So much holds up no erase, even on a slow link.
-	lightEscortBytes = 64 << 10
+	// So much costs about as much as the evidence itself. It may use the reserve of a full target, and a slow link that many shards share.
+	lightEscortBytes = 4 << 10
 )
 
 // An Erasing is what a shipment erases from one owner.
@@ -101,14 +99,13 @@ func (s *Shipment) putWithEscorts(b Bucket, name string, bare []json.RawMessage)
 	if len(s.escorts.byNote) == 0 {
 		return putOnReserve(b, name, bare)
 	}
-	small := s.escorts.bytes <= smallEscortBytes
-	key, err := s.escortKey(b, small)
+	key, err := s.escortKey(b)
 	if err != nil {
 		return err
 	}
 	if key != nil {
 		notes := s.escorts.sealInto(slices.Clone(bare), key)
-		if small {
+		if !s.IsHeavy() {
 			return putOnReserve(b, name, notes)
 		}
 		if err = putJSON(b, name, notes); err != nil && !errors.Is(err, ErrSilent) {
@@ -123,13 +120,13 @@ func (s *Shipment) putWithEscorts(b Bucket, name string, bare []json.RawMessage)
 }
 
 // escortKey returns nil if the escorts must stay behind.
-func (s *Shipment) escortKey(b Bucket, small bool) (key escortKey, err error) {
+func (s *Shipment) escortKey(b Bucket) (key escortKey, err error) {
 	name := escortKeyName(s.escorts.backup, s.Stream.ID)
 	calls := []func() error{func() (err error) {
 		key, err = readEscortKey(b, name)
 		return err
 	}}
-	if !small {
+	if s.IsHeavy() {
 		calls = append(calls, func() error { return CheckRoom(b) })
 	}
 	switch err := together(b, calls...); {

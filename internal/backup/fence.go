@@ -80,7 +80,7 @@ func (f fence) check(b Bucket) error {
 
 // create adds an object, and never replaces one. If the name is taken, it returns ErrChanged.
 func (f fence) create(b Bucket, name string, object []byte) error {
-	placeholder, err := f.reserve(b, name)
+	placeholder, err := f.reserve(b, name, nil)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -89,11 +89,11 @@ func (f fence) create(b Bucket, name string, object []byte) error {
 
 // reserve returns a placeholder that has been at the target. Each try has its own: if a failed one could put
 // the same bytes again after a deletion, the swap would succeed.
-func (f fence) reserve(b Bucket, name string) ([]byte, error) {
+func (f fence) reserve(b Bucket, name string, old []byte) ([]byte, error) {
 	var tried [][]byte
 	for {
 		placeholder := fmt.Appendf(nil, "%s%016x\n", placeholderMagic, f.nonce+uint64(len(tried)))
-		err := b.Swap(name, nil, placeholder)
+		err := b.Swap(name, old, placeholder)
 		if errors.Is(err, ErrChanged) && len(tried) > 0 { // an earlier try may have landed since
 			found, getErr := b.Get(name)
 			if getErr == nil && slices.ContainsFunc(tried, func(own []byte) bool { return bytes.Equal(own, found[0]) }) {
@@ -130,4 +130,22 @@ func (f fence) complete(b Bucket, name string, object []byte) error {
 	}
 	_, err = unpack(name, found[0])
 	return err
+}
+
+// mend is complete, but takes a damaged object for a missing one.
+func (f fence) mend(b Bucket, name string, object []byte) error {
+	found, err := b.Get(name)
+	if err != nil {
+		return err
+	}
+	if _, err = unpack(name, found[0]); err == nil {
+		return nil
+	}
+	placeholder := found[0]
+	if !isPlaceholder(placeholder) {
+		if placeholder, err = f.reserve(b, name, found[0]); err != nil {
+			return err
+		}
+	}
+	return f.fill(b, name, placeholder, object)
 }

@@ -29,8 +29,14 @@ type finality struct {
 // earlySuffix keeps a former leader's run, which may come late, from replacing a final one. Every binary lists such a name as a run.
 const earlySuffix = "-early"
 
+// lightSuffix keeps a run from replacing the heavy one that it has overtaken. That sorts first, so a reader takes it if it has arrived.
+const lightSuffix = "-light"
+
 func (s *Shipment) putRun(b Bucket, final bool) error {
 	name, notes := s.runName(s.Shipped+1, s.Last.Note), s.Notes
+	if s.Light {
+		name += lightSuffix
+	}
 	if last := len(notes) - 1; !final {
 		name += earlySuffix
 	} else if last >= 0 {

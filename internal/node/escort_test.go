@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/shard/shardtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -206,6 +207,36 @@ func TestErasesGoOnThoughTheKeyOfEscortsCannotBeRead(t *testing.T) {
 	}
 }
 
+// moveBesideADamagedKey moves old to new without increments, and returns what a restore has once after has run.
+func moveBesideADamagedKey(t *testing.T, after func(*cluster)) string {
+	c, target := newClusterWithOldMemory(t)
+	target.refuses = true
+	c.doBatch(holding("moved", put("new", time.Hour)), eraseKey("old"))
+	for name := range target.Bucket {
+		if strings.Contains(name, "/escort-key-") {
+			target.Bucket[name] = []byte("junk")
+		}
+	}
+	after(c)
+	return fmt.Sprint(c.restoredRecords(target.Bucket, 0))
+}
+
+func TestADamagedKeyOfEscortsIsReplaced(t *testing.T) {
+	moveOn := func(c *cluster) { c.doBatch(holding("moved", put("newer", time.Hour)), eraseKey("new")) }
+	if got := moveBesideADamagedKey(t, moveOn); got != `[newer="moved"]` {
+		t.Errorf("a restore has %s", got)
+	}
+}
+
+func TestARestoreHasAMoveThoughTheKeyOfItsEscortIsDamaged(t *testing.T) {
+	if openbug.Reproduces(t, "a restore has []") {
+		return
+	}
+	if got := moveBesideADamagedKey(t, func(*cluster) {}); got != `[new="moved"]` {
+		t.Errorf("a restore has %s", got)
+	}
+}
+
 func TestARestoreTakesNoEscortThatARepairHasLost(t *testing.T) {
 	w := newWreck(t, saving("old"))
 	w.setLag(wire.NoIncrements)
@@ -248,6 +279,29 @@ func TestNoEscortLeavesAHoleInAConversation(t *testing.T) {
 	w.repair()
 	if has, restored, want := w.listedRecords(), w.restoredRecords(atLoss, 0), `[new="moved" 1="step"]`; fmt.Sprint(has) != want || fmt.Sprint(restored) != want {
 		t.Errorf("the shard has %s, and a restore %s; want %s", has, restored, want)
+	}
+}
+
+func TestARepairKeepsNoToolsOutputWithoutItsCall(t *testing.T) {
+	if openbug.Reproduces(t, `the shard has [3="output" 1="question"]`) {
+		return
+	}
+	said := func(key, what string) wire.Op {
+		op := holding(what, put(key, time.Hour))
+		op.Namespace = memory.NewNamespace("threads", "messages", "chat")
+		op.ExpiresWith = new(op.Namespace)
+		return op
+	}
+	w := newWreck(t, func(c *cluster) { c.do(said("1", "question")) })
+	w.loseAfter(func() {
+		w.do(said("2", "call"))
+		w.wait(30 * time.Second)
+		w.do(said("3", "output"))
+		w.do(eraseKey("none"))
+	})
+	w.repair()
+	if has := fmt.Sprint(w.listedRecords()); strings.Contains(has, "output") && !strings.Contains(has, "call") {
+		t.Errorf("the shard has %s", has)
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A journal has one order, and its next shipment had the [escort](../escorts.md). That upload was given up after 30 s, and each new try was the same.
 
-**Fix.** If a shipment with over 64 KB of escorts has not arrived after 1.5 s, its notes go again with at most that much. So do the next ones until the upload has ended, and their erases wait for increments as in version 7.
+**Fix.** If a shipment with over 4 KB of escorts ([at first 64 KB](overtaking-an-escort-stalled-erases-and-lost-a-move.md)) has not arrived after 1.5 s, its notes go again with at most that much. So do the next ones until the upload has ended, and their erases wait for increments as in version 7.
 The overtaken shipment confirms nothing. If it lands, it is like a former leader's.
 
 **Cost.** Such a move is whole only if that upload or the increments arrive.

@@ -30,16 +30,12 @@ func (s *Shipper) escort(c *canvass) bool {
 }
 
 // overtakeIfSlow lets no large escort hold up the shard's erases. Their notes go again in light shipments, until its upload has ended.
-func (s *Shipper) overtakeIfSlow(c *canvass) {
-	if !c.IsHeavy() {
-		return
+// The first must follow at once. If that upload ended before, the next would be as heavy, and be overtaken in its turn.
+func (s *Shipper) overtakeIfSlow(now time.Duration) {
+	if c := s.heavy; c != nil && now >= s.heavySince+patience/2 && s.canvass != c {
+		s.logger.Warn("erases go ahead of an upload of their owners' latest records", "group", c.Last.Shard)
+		s.overtaken, s.heavy, c.finished, s.busy = c, nil, true, false
 	}
-	s.loop.At(s.loop.Now()+patience/2, func(time.Duration) {
-		if !c.returned && s.canvass != c {
-			s.logger.Warn("erases go ahead of an upload of their owners' latest records", "group", c.Last.Shard)
-			s.overtaken, c.finished, s.busy = c, true, false // the next heartbeat ships, if this node still leads
-		}
-	})
 }
 
 // rememberEscorts spares the next erases of a busy owner the records that have gone with a shipment.

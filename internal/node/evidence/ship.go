@@ -79,18 +79,21 @@ type Shipper struct {
 	logger  *slog.Logger
 	lookout *Lookout
 
-	stream    wire.Stream
-	shipped   uint64 // of that stream; the log may not say so yet
-	logged    uint64 // as the last state said
-	waiting   []*awaitedNote
-	held      map[memory.Hash]*heldReplies
-	owed      journal.Owed
-	escorted  shard.Escorted
-	overdue   overdue
-	canvass   *canvass // or nil
-	overtaken *canvass // or nil; it is still on its way, and confirms nothing
-	sight     sight
-	alarm     alarm
+	stream   wire.Stream
+	shipped  uint64 // of that stream; the log may not say so yet
+	logged   uint64 // as the last state said
+	waiting  []*awaitedNote
+	held     map[memory.Hash]*heldReplies
+	owed     journal.Owed
+	escorted shard.Escorted
+	overdue  overdue
+	canvass  *canvass // or nil
+	sight    sight
+	alarm    alarm
+
+	heavy      *canvass // or nil; it is on its first visit of the target
+	heavySince time.Duration
+	overtaken  *canvass // or nil; it is still on its way, and confirms nothing
 
 	busy, logging, tidying bool
 	untidy                 *backup.Shipment // waits for its turn, and the next shipment with it
@@ -173,6 +176,7 @@ func (s *Shipper) Ship(now time.Duration) {
 		s.owedSince = 0
 		return
 	}
+	s.overtakeIfSlow(now)
 	if s.owedSince = cmp.Or(s.owedSince, now); s.busy || now < s.retryAt {
 		return
 	}
@@ -186,8 +190,10 @@ func (s *Shipper) Ship(now time.Duration) {
 	s.busy, shipment.Watch, shipment.Present = true, *s.shard.State().Watch(shipment.Journal), s.shard.Present
 	shipment.Hurried = s.failure == nil && j.Shipped > 0
 	if c := (&canvass{Shipment: shipment, doubt: errUnanswered}); s.escort(c) {
+		if c.IsHeavy() {
+			s.heavy, s.heavySince = c, now
+		}
 		s.send(c)
-		s.overtakeIfSlow(c)
 	}
 }
 
@@ -211,7 +217,7 @@ func (s *Shipper) send(c *canvass) {
 		if err := c.Send(b); err != nil {
 			return err
 		}
-		if c.Hurried && !c.Early { // voters look for the final run
+		if c.Hurried && !c.Early && !c.Light { // voters look for the final run
 			s.loop.Post(func(now time.Duration) { s.openCanvass(c, now) })
 		}
 		if awaited != 0 {
@@ -219,12 +225,12 @@ func (s *Shipper) send(c *canvass) {
 		}
 		return c.Finish(b)
 	}, func(err error, now time.Duration) {
-		if c.returned = true; s.overtaken == c {
+		if s.overtaken == c {
 			s.logger.Info("that upload of records has ended", "group", c.Last.Shard, "error", err)
 			s.overtaken = nil
 			return
 		}
-		if awaited == 0 || err != nil {
+		if s.heavy = nil; awaited == 0 || err != nil {
 			finished(err, now)
 			return
 		}

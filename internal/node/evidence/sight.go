@@ -44,7 +44,6 @@ type canvass struct {
 
 	escorted   shard.Escorted
 	escortsAll bool
-	returned   bool // from its first visit of the target
 }
 
 // sight is what a replica knows of its own target.

@@ -79,6 +79,12 @@ var escortBugs = []bug{
 		test:    test{"node", "TestNoEscortLeavesAHoleInAConversation"},
 	},
 	{
+		name: "light-run-replaces-its-escort", promise: check.Saved,
+		mistake: "Notes that have overtaken an escort land on it, so that a restore loses the move.",
+		edits:   []edit{{"backup/unmarked.go", `name += lightSuffix`, `name += ""`}},
+		test:    test{"node/evidence", "TestAnEscortThatArrivesAsItIsOvertakenStopsNoEraseAndIsKept"},
+	},
+	{
 		name: "repair-enters-no-erase", promise: check.Saved,
 		mistake: "The feed lacks the erases that a repair's survivor has missed.",
 		edits:   []edit{{"store/shard/repair.go", `if note.Erasure != nil {`, `if false {`}},

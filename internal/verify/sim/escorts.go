@@ -32,13 +32,12 @@ const moveWithin = 10 * time.Second
 
 // escorting tells which erases may have left their large escorts behind. That is an open bug.
 type escorting struct {
-	slowEscorts int                         // uploads that a node has overtaken
-	crampedAt   []memory.Time               // when notes were sent beside one, or to a target that was taken for full
+	crampedAt   []memory.Time               // when notes were sent beside an upload that they have overtaken, or to a target that was taken for full
 	confirmedAt map[wire.RowRef]memory.Time // of each erase, by its epoch
 }
 
 func (w *world) noteRun(name string) {
-	if strings.Contains(name, "/notes/") && (w.slowEscorts > 0 || backup.CheckRoom(w.unlocked(w.objects)) != nil) {
+	if strings.Contains(name, "/notes/") && (strings.Contains(name, "-light") || backup.CheckRoom(w.unlocked(w.objects)) != nil) {
 		w.crampedAt = append(w.crampedAt, memory.Time(w.time()))
 	}
 }
