@@ -73,27 +73,31 @@ func readEscortKey(b Bucket, name string) (escortKey, error) {
 	return escortKeyIn(name, objects[0]), nil
 }
 
-// makeEscortKey returns the key of whichever shard comes first, also in place of a damaged one. Erases go on without one, unless the target is silent.
+// makeEscortKey returns the key of whichever shard comes first, also in place of a damaged one.
+// Erases go on without one, unless the target is silent or other shards are still making it.
 func makeEscortKey(b Bucket, stream uint64, backup memory.Time, random func([]byte)) (escortKey, error) {
 	name, drawn := escortKeyName(backup, stream), make([]byte, escortKeyBytes+8)
 	random(drawn)
 	f := fence{stream, backup, binary.BigEndian.Uint64(drawn[escortKeyBytes:])}
-	object := pack(name, drawn[:escortKeyBytes])
-	err := onReserve(b, func() error {
-		f.nonce += maxSwaps
-		err := f.mend(b, name, object)
-		if errors.Is(err, ErrChanged) { // another shard's placeholder has come first
-			err = f.mend(b, name, object)
+	failure := onReserve(b, func() error {
+		err := ErrChanged
+		for try := 0; try < maxSwaps && errors.Is(err, ErrChanged); try++ {
+			f.nonce += maxSwaps
+			err = f.mend(b, name, pack(name, drawn[:escortKeyBytes]))
 		}
 		if errors.Is(err, errDeleted) {
 			return nil
 		}
 		return err
 	})
-	if errors.Is(err, ErrSilent) {
-		return nil, err
+	if errors.Is(failure, ErrSilent) {
+		return nil, failure
 	}
-	return readEscortKey(b, name)
+	key, err := readEscortKey(b, name)
+	if key == nil && errors.Is(failure, ErrChanged) {
+		return nil, failure
+	}
+	return key, err
 }
 
 // A sealed escort begins with a salt, from which its own AES key derives.

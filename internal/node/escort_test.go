@@ -207,6 +207,31 @@ func TestErasesGoOnThoughTheKeyOfEscortsCannotBeRead(t *testing.T) {
 	}
 }
 
+// At a contestedTarget other shards make the key too, and each one's swap breaks off those before it, as in a folder.
+type contestedTarget struct {
+	*parcelTarget
+	rivals *int
+}
+
+func (c contestedTarget) Swap(name string, old, data []byte) error {
+	if strings.Contains(name, "/escort-key-") && *c.rivals > 0 {
+		*c.rivals--
+		return backup.ErrChanged
+	}
+	return c.parcelTarget.Swap(name, old, data)
+}
+
+func TestNoEscortStaysBehindWhileShardsRaceToMakeTheKey(t *testing.T) {
+	for _, rivals := range []int{2, 20} {
+		c, target := newClusterWithOldMemory(t)
+		target.refuses, c.bucket = true, contestedTarget{target, new(rivals)}
+		c.doBatch(holding("moved", put("new", time.Hour)), eraseKey("old"))
+		if got := fmt.Sprint(c.restoredRecords(target.Bucket, 0)); got != `[new="moved"]` {
+			t.Errorf("beside %d rivals a restore has %s", rivals, got)
+		}
+	}
+}
+
 // moveBesideADamagedKey moves old to new without increments, and returns what a restore has once after has run.
 func moveBesideADamagedKey(t *testing.T, after func(*cluster)) string {
 	c, target := newClusterWithOldMemory(t)

@@ -85,6 +85,12 @@ var escortBugs = []bug{
 		test:    test{"node/evidence", "TestAnEscortThatArrivesAsItIsOvertakenStopsNoEraseAndIsKept"},
 	},
 	{
+		name: "race-for-a-key-drops-escorts", promise: check.Saved,
+		mistake: "A shard that loses the race for the key of escorts goes on without, so that a restore loses a move.",
+		edits:   []edit{{"backup/escort.go", `if key == nil && errors.Is(failure, ErrChanged) {`, `if false {`}},
+		test:    test{"node", "TestNoEscortStaysBehindWhileShardsRaceToMakeTheKey"},
+	},
+	{
 		name: "repair-enters-no-erase", promise: check.Saved,
 		mistake: "The feed lacks the erases that a repair's survivor has missed.",
 		edits:   []edit{{"store/shard/repair.go", `if note.Erasure != nil {`, `if false {`}},
