@@ -211,7 +211,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		w.unconfirmed(err)
 		w.checkRate(request, err)
 	} else {
-		*event = a.FinishResponse(call, start, w.time(), w.withExactEpochs(ended.Reply().Response))
+		*event = a.FinishResponse(call, start, w.time(), w.withExactEpochs(call.Ops, ended.Reply().Response))
 		w.wrote(event, ended.Reply().Place)
 		w.acknowledged(call.Ops, ended.Reply().Response)
 		w.confirmed(call.Ops, ended.Reply().Response)

@@ -39,7 +39,7 @@ func (w *world) noteExactEpochs(resp *wire.Response, present memory.Time) {
 	w.exactEpochs[idOfReply(resp, present)] = append(epochs, resp.Epoch)
 }
 
-func (w *world) withExactEpochs(shown *wire.Response) *wire.Response {
+func (w *world) withExactEpochs(ops []wire.Op, shown *wire.Response) *wire.Response {
 	epochs := w.exactEpochs[idOfReply(shown, shown.Now)]
 	if epochs == nil {
 		return shown
@@ -47,7 +47,9 @@ func (w *world) withExactEpochs(shown *wire.Response) *wire.Response {
 	exact := *shown
 	exact.Epoch, exact.Results = epochs[len(shown.Results)], slices.Clone(shown.Results)
 	for i := range exact.Results {
-		exact.Results[i].Epoch = epochs[i]
+		if !ops[i].Kind.Erases() { // which is never lowered, and may share its id with a read of the same instant
+			exact.Results[i].Epoch = epochs[i]
+		}
 	}
 	return &exact
 }
