@@ -751,3 +751,22 @@ async def test_an_event_may_have_a_lone_surrogate(lethe, other, owner):
     assert (await adk.get("long")).events[0].content.parts[0].text == long
     await adk.memory.add_session_to_memory(session)
     assert await adk.recall("cut \ud83d") == ["cut at ?"]
+
+
+@pytest.mark.parametrize("deleter", ["another", "job"])
+@pytest.mark.parametrize("read", ["get", "list"])
+def test_each_of_many_sessions_holds_one_that_a_job_reads_later(endpoint, other, owner, read, deleter):
+    from google.adk.errors import StaleSessionError
+
+    async def job(lethe, _, owner):
+        adk = Adk(lethe, owner)
+        await without_context(adk.say(await without_context(adk.create("health", title=SECRET)), SECRET))
+        sessions = [await adk.create(f"trip {i}") for i in range(12)]
+        assert SECRET in str(await (adk.get("health") if read == "get" else adk.sessions.list_sessions(**adk.user)))
+        delete = adk.sessions.delete_session(**adk.user, session_id="health")
+        await (delete if deleter == "job" else without_context(delete))
+        for session in sessions:
+            with nullcontext() if deleter == "job" else pytest.raises(StaleSessionError):
+                await adk.say(session, SECRET)
+
+    on_a_loop(job)(endpoint, other, owner)

@@ -5,6 +5,7 @@ import time
 import uuid
 from collections.abc import Sequence
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 from google.adk.errors.already_exists_error import AlreadyExistsError
@@ -261,11 +262,11 @@ class LetheSessionService(BaseSessionService):
 
 
 def _share(turns: Sequence[Visit], session: Labels, found: Found, records: list[tuple[Name, int, Kind]]) -> None:
-    def hold(turn: Visit) -> None:
+    def hold(some: list[tuple[Name, int, Kind]], turn: Visit) -> None:
         turn.looked_at.add(session)
-        turn.log.work.hold(found, records)
+        turn.log.work.hold(found, some)
 
-    share(hold, turns)
+    share(partial(hold, records), partial(hold, records[:1]), turns)  # an event if there is one, which never changes
 
 
 def _save(visit: Visit, session: Session, events: Sequence[Json], delta: Json, updated: float) -> Plan[None]:

@@ -127,16 +127,18 @@ def waiting_visits() -> list[Visit]:
     return [each for each in visits if each not in overtaken]
 
 
-def share(hold: Callable[[Visit], None], visits: Iterable[Visit]) -> None:
-    """Only a few that wait take it on, or a job that reads all sessions and then appends would cost their square."""
+def share(hold: Callable[[Visit], None], hold_one: Callable[[Visit], None], visits: Iterable[Visit]) -> None:
+    """Only a few that wait take on all records, or a job that reads all sessions and then appends could not hold them.
+
+    The others take one, which is enough to show the delete of the session.
+    """
     takers = itertools.count()
 
-    def hold_if_early(visit: Visit) -> None:
-        if next(takers) < _MOST_TURNS:
-            hold(visit)
+    def hold_by_place(visit: Visit) -> None:
+        (hold if next(takers) < _MOST_TURNS else hold_one)(visit)
 
     for visit in visits:
-        visit.note(hold if visit.appended_at else hold_if_early)
+        visit.note(hold if visit.appended_at else hold_by_place)
 
 
 def note_append(visit: Visit) -> None:
