@@ -63,6 +63,13 @@ func TestATargetIsSetThoughOneNodeCannotUseIt(t *testing.T) {
 			}
 		})
 		c.bucket = membucket.Bucket{}
+		asked := map[wire.NodeID]int{}
+		c.loses = func(_, to wire.NodeID, letter wire.Letter) bool { // each voter's first question
+			if letter.Topic == wire.TrialAskTopic {
+				asked[to]++
+			}
+			return letter.Topic == wire.TrialAskTopic && asked[to] == 1
+		}
 		c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
 		if c.wait(time.Minute); len(c.backups()) == 0 {
 			t.Errorf("beside node %d: %s", id+1, c.problem())

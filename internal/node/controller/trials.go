@@ -13,6 +13,7 @@ import (
 
 const (
 	trialLasts    = 30 * time.Second // as long as a target may be silent; a new bucket's first writes are slow
+	askAgainAfter = 2 * time.Second
 	handOverLasts = 10 * time.Second // after which the task is tried again, and its failure counts
 )
 
@@ -70,12 +71,21 @@ func (c *Controller) try(asked *wire.Trial, done func(error, time.Duration)) {
 func (c *Controller) askVoters(asked *wire.Trial, now time.Duration, done func(bool, time.Duration)) {
 	t := &trial{asked.Nonce, map[wire.NodeID]bool{c.Self: false}, done}
 	c.trial = t
+	c.askSilentVoters(t, asked, now)
+	c.Loop.At(now+trialLasts, func(now time.Duration) { c.endTrial(t, false, now) })
+}
+
+// askSilentVoters goes on until the trial ends, since mail may be lost.
+func (c *Controller) askSilentVoters(t *trial, asked *wire.Trial, now time.Duration) {
+	if c.trial != t {
+		return
+	}
 	for _, id := range c.group.Roster().Voters {
-		if id != c.Self {
+		if _, answered := t.passed[id]; !answered {
 			c.group.TellTrial(id, wire.TrialAskTopic, asked)
 		}
 	}
-	c.Loop.At(now+trialLasts, func(now time.Duration) { c.endTrial(t, false, now) })
+	c.Loop.At(now+askAgainAfter, func(now time.Duration) { c.askSilentVoters(t, asked, now) })
 }
 
 func (c *Controller) endTrial(t *trial, othersCan bool, now time.Duration) {
