@@ -15,13 +15,22 @@ func (w *writing) noteOwnDeadline(op *wire.Op, replaced barrier.Live, record *me
 	if record.ExpiresWith != nil {
 		return
 	}
-	w.notes.Deadline(replaced, record.ExpiresAt)
-	switch {
-	case !w.prunes(op, replaced):
-		w.notes.Outcome(replaced, nil, record.ExpiresAt)
-	case replaced.CutAt() != 0 && record.ExpiresAt == replaced.OwnDeadline() && record.ExpiresAt != memory.UntilErased:
-		record.ExpiresWith, record.TTL = replaced.Moves(), replaced.TTL()
+	prunes := w.prunes(op, replaced)
+	if prunes && replaced.CutAt() != 0 && keepsDeadline(op, replaced) {
+		record.ExpiresWith, record.ExpiresAt, record.TTL = replaced.Moves(), replaced.OwnDeadline(), replaced.TTL()
+		return
 	}
+	w.notes.Deadline(replaced, record.ExpiresAt)
+	if !prunes {
+		w.notes.Outcome(replaced, nil, record.ExpiresAt)
+	}
+}
+
+// keepsDeadline reports whether a put names the deadline of a shortened thread, or one that it may have had
+// before a renewal: a read can come between a prune's listing and its puts, and changes no revision.
+func keepsDeadline(op *wire.Op, replaced barrier.Live) bool {
+	named, own := op.Lifetime.Deadline, replaced.OwnDeadline()
+	return own != memory.UntilErased && named <= own && named >= min(own, replaced.CutAt().Add(replaced.TTL()))
 }
 
 // prunes reports whether LangGraph's saver puts an emptied record in place of one of a thread.

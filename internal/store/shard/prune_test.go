@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
@@ -72,4 +73,21 @@ func TestAnEmptiedRecordLastsAsLongAsARestoreWouldKeepItsContent(t *testing.T) {
 			restored.holds("ana")
 		}
 	}
+}
+
+func TestARenewalDuringAPruneEndsNoPartOfARestoredThread(t *testing.T) {
+	restored := func(sooner time.Duration) *kept {
+		k := newKeptAt(t, memory.UnnotedPrunes)
+		k.ok("ana", say(prunedHead, forever))
+		base := k.backUp()
+		listed := k.ok("ana", say(latestHead, ttl(time.Minute))).ExpiresAt
+		k.wait(time.Second)
+		k.renewing(on(wire.Get, latestHead))
+		k.ok("ana", put(prunedHead, prunedValue, memory.Lifetime{Deadline: listed.Add(-sooner)}))
+		k.ok("ana", say(latestHead, forever))
+		k.wait(time.Hour)
+		return k.restoredFrom(base)
+	}
+	restored(0).holds("ana", prunedHead)
+	restored(time.Second).holds("ana") // which the thread cannot have had
 }

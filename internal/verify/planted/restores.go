@@ -53,6 +53,12 @@ var restoreBugs = []bug{
 		test:    test{"store/shard", "TestAnEmptiedRecordLastsAsLongAsARestoreWouldKeepItsContent"},
 	},
 	{
+		name: "prune-beside-a-renewal-shortens", promise: check.Saved,
+		mistake: "A prune has listed its thread before a renewal, and a restore ends the backed-up checkpoint at that deadline.",
+		edits:   []edit{{"store/shard/prune.go", `min(own, replaced.CutAt().Add(replaced.TTL()))`, `own`}},
+		test:    test{"store/shard", "TestARenewalDuringAPruneEndsNoPartOfARestoredThread"},
+	},
+	{
 		name: "any-put-passes-for-a-prune", promise: check.Gone,
 		mistake: "A put that takes a record out of a conversation on purpose leaves no evidence.",
 		edits:   []edit{{"store/shard/prune.go", `fields[memory.EmptiedField] != nil`, `true`}},
