@@ -235,7 +235,14 @@ A move can still tear in rarer cases, among them the savers' conversations and i
 **This part's changes caused or widened these:**
 
 - A node that runs on a new disk only while the control group is down is unknown to receipts. `623c70bf` has that by `--peers`, and the join by id now has it too. That fix stays, since without it the cluster was down.
-- A target that keeps failing to return the escorts' key delays erases.
+- After a repair, escorts can leave a thread's last messages without earlier ones, so that an OpenAI Agents session sends a tool's output without its call.
+- A target that keeps failing to return the escorts' key delays erases, and so does a slow link: 9 of 403 were late at 300 KB/s, against none. The new reserve hangs a backup to a target of a few MB.
+- A mem0 record can derive from 204 memories of distinct runs, where 256 fitted.
+
+The second tester of escorts would keep them "narrowly": each move that they still lose, version 7 loses too, but both attacks found new bugs.
+
+Open with neither a row nor a test: beside nodes of version 7, `declare-lost` sees no logged roster; for a silent voter it cannot know the swap of an overtaken order; an old gateway skips the check of `--evict`;
+an unconfined key's hand-made frames can escape its rate by `past_needed`; and a re-key of namespaces passes over a row whose name is damaged, which only checksums guard.
 
 No fix was tried for zones of 3, 1 and 1 nodes, a partial cut beside a reboot, or the calls that wait after a zone returns. Floods of large writes, a replica that stays behind and a backup on full disks were tried or analysed, and stay open.
 The control leader's two leads were built, but its choke was never reproduced, so nothing shows that they end it.
@@ -247,7 +254,7 @@ Three began at once, and tested for 57 to 69 minutes, with their mends in betwee
 | Part | Finds | What held |
 |---|---|---|
 | The core and part 2's changes, with a record against the promises | 3, mended | 29 runs, about 1.17 million calls and over 1,070 faults. At floor 8 its backup runs judge less, since a lowered epoch ends the check of an owner's order. |
-| Clients and connectors | 8; four mended | 227,497 calls under 541 faults, 195 re-keys and 31 restores |
+| Clients and connectors | 8; all mended, one only for new records | 227,497 calls under 541 faults, 195 re-keys and 31 restores |
 | The operator's tools | 3; two mended. One lost all increments. | 44 chained restores, 62 damaged targets, 18 repairs and 13 straight rises |
 
 The last also stalled a backup to SeaweedFS twice, both times by that server: it ran out of volumes, or shared sockets with another.
@@ -261,6 +268,8 @@ Each group of fixes then had a new tester for 30 minutes or more on real process
 | Restores | 3, mended | **Two revivals,** from the fix for prunes | No |
 | Entries and the window | 3, mended | A filtered list kept floor 7's matches | No |
 | Sponsors, the stall and the backup's pace | 5, all in sponsors | **Three revivals** | Removed |
+| The escorts' mends | 8; five mended | **Two losses**, one with no fault, and erases that stalled | No |
+| The packages, for 22 minutes | 6, mended; also the first tester's four | An ADK turn saved another app's deleted session | Yes |
 | Limits, and the join by id | 4; two mended, one undone | A batch lost its read of what it erased | No |
 
 ### Tests that were replaced
@@ -275,6 +284,8 @@ Each group of fixes then had a new tester for 30 minutes or more on real process
 | The drill's request that comes too soon | Rightly deleted. No step of the drill meets version 8's refusals. |
 | Part 2's unreviewed ones | As strict, by reading, but for `move_test.go` |
 | The batch whose memory grows, which now fills its room; the rollback's proof, narrowed to the re-key's names | Not reviewed |
+| The simulator expects no escort on a full target or beside an overtaken upload | Eased. Its reviewer narrowed it, and 28 of 486 checks are still excused. |
+| The simulator's history keeps an erase's shown epoch; a frail leader's move at both floors | Not reviewed |
 | The benchmark's rest of 12 s | Not as strict. The cost that it omits has a row. |
 
 ### Costs
@@ -292,3 +303,4 @@ Each group of fixes then had a new tester for 30 minutes or more on real process
 
 - The work was gathered on a branch, which was red for most of an hour while the tests moved to floor 7. The deletion of floor 6 broke the simulator's old seeds, and the shard's model tests.
 - The first run of the planted bugs left two uncaught: one by a seed that failed without it, and one that a swap hides.
+- The first full CI, at `da369395`, failed by seed 1215, which showed [an older bug](bugs/child-rested-after-overtaking-its-parent.md) once more. It may be the batch that once lost its read outside any fault.
