@@ -225,6 +225,7 @@ More forms that `8f6e57b7` passes over were added: a time in a mark, fields in t
 |---|---|
 | [Sponsors](sponsors.md), for a death and an orderly reboot among three | A tester brought an erased record back in three ways, and nodes that were stopped in turn no longer served. |
 | Fewer handshakes for a busy key at a gateway with TLS | It kept out a second key at the same address, and did not help the first. |
+| mem0's anchors under a former name | A delete by that name then erased a memory that had been updated since. |
 | A fence for every caller that names its process and sends no charset | It would have refused programs that follow the manual. |
 
 ### What is open
@@ -237,7 +238,7 @@ A move can still tear in rarer cases, among them the savers' conversations and i
 - A node that runs on a new disk only while the control group is down is unknown to receipts. `623c70bf` has that by `--peers`, and the join by id now has it too. That fix stays, since without it the cluster was down.
 - After a repair, escorts can leave a thread's last messages without earlier ones, so that an OpenAI Agents session sends a tool's output without its call.
 - A target that keeps failing to return the escorts' key delays erases, and so does a slow link: 9 of 403 were late at 300 KB/s, against none. The new reserve hangs a backup to a target of a few MB.
-- A mem0 record can derive from 204 memories of distinct runs, where 256 fitted.
+- [In ADK](bugs/adk-misses-some-deletes-beside-waiting-sessions.md), a turn can save a memory that a task beside it has deleted, and a job that deletes hundreds of sessions has appends refused.
 
 The second tester of escorts would keep them "narrowly": each move that they still lose, version 7 loses too, but both attacks found new bugs.
 
@@ -254,23 +255,32 @@ Three began at once, and tested for 57 to 69 minutes, with their mends in betwee
 | Part | Finds | What held |
 |---|---|---|
 | The core and part 2's changes, with a record against the promises | 3, mended | 29 runs, about 1.17 million calls and over 1,070 faults. At floor 8 its backup runs judge less, since a lowered epoch ends the check of an owner's order. |
-| Clients and connectors | 8; all mended, one only for new records | 227,497 calls under 541 faults, 195 re-keys and 31 restores |
+| Clients and connectors | 8; seven mended | 227,497 calls under 541 faults, 195 re-keys and 31 restores |
 | The operator's tools | 3; two mended. One lost all increments. | 44 chained restores, 62 damaged targets, 18 repairs and 13 straight rises |
 
 The last also stalled a backup to SeaweedFS twice, both times by that server: it ran out of volumes, or shared sockets with another.
 
-Each group of fixes then had a new tester for 30 minutes or more on real processes. Every group but the stall's had caused or left bugs.
+Each group of fixes then had a new tester, for 30 minutes or more on real processes unless the table says otherwise. Every group but the stall's had caused or left bugs.
 
 | Fixes | Finds | The worst | Mends tested again |
 |---|---|---|---|
-| Swaps | 2, mended | `declare-lost` amid a swap ended the control group. 225 aimed faults and 385,000 calls showed no wrong answer. | No |
+| Swaps | 2, mended | `declare-lost` amid a swap ended the control group. 225 aimed faults and 385,000 calls showed no wrong answer. | Yes |
 | Escorts and repairs | 6; five mended | **A revival, a loss,** and conversations that could not be read | Yes |
-| Restores | 3, mended | **Two revivals,** from the fix for prunes | No |
-| Entries and the window | 3, mended | A filtered list kept floor 7's matches | No |
+| Restores | 3, mended | **Two revivals,** from the fix for prunes | Yes |
+| Entries and the window | 3, mended | A filtered list kept floor 7's matches | Yes |
 | Sponsors, the stall and the backup's pace | 5, all in sponsors | **Three revivals** | Removed |
 | The escorts' mends | 8; five mended | **Two losses**, one with no fault, and erases that stalled | No |
-| The packages, for 22 minutes | 6, mended; also the first tester's four | An ADK turn saved another app's deleted session | Yes |
-| Limits, and the join by id | 4; two mended, one undone | A batch lost its read of what it erased | No |
+| The packages, for 22 minutes | 6, mended; also four of the first tester's | An ADK turn saved another app's deleted session | Yes |
+| Limits, and the join by id | 4; two mended, one undone | A batch lost its read of what it erased | Yes |
+| The core's mends, for 24 minutes | 1, mended | **A loss,** from the mend for prunes | No |
+| The packages' mends, for 23 minutes | 7; one mended, one undone | **A loss** in mem0, and deleted text in ADK | No |
+
+Nobody has attacked the child's shorter rest or the repeated question of a trial, which came last.
+
+### The last checks
+
+Of 5,000 new seeds, in five ranges and with mixed versions among them, 4,999 passed. The other showed [a bug](bugs/a-lost-question-holds-up-a-new-target.md), and passes with its fix. They ran before the last three fixes.
+The 20 scripts of the swap, the entries and the restores held three times at `ef617add`.
 
 ### Tests that were replaced
 

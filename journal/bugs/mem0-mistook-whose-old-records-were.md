@@ -14,10 +14,9 @@
 
 **Cost.** A `reset` makes one more filtered read of the messages.
 
-**The former name.** Given as the `user_id`, it counts as a guest's and has anchors of its own. So its delete by keys missed what was derived from the owner's expired memories. The owner's memories now have the anchors of their `user_id` too.
-That doubles their anchors, to two without other ids and eight with both, and each counts among the 1,024 ancestors of what is derived from them: one record took at most 204 memories of different runs and one agent. An add saves its messages three to a batch.
+**The former name.** Given as the `user_id`, it counts as a guest's and has anchors of its own. So its delete by keys missed what was derived from the owner's expired memories. `c6df2ac5` gave the owner's memories the anchors of their `user_id` too, and was undone: a memory that was updated under the new name kept the old anchor, so the former name's delete erased it. It also cut the memories that one record can derive from to 204.
 To erase the owner's anchor instead would take the present name's memories. One anchor whose key is the name, in a namespace for the ids, would cost nothing, but `623c70bf`'s delete would miss it.
 
-**Still open.** A memory that `623c70bf` has saved has only the owner's anchors, and once it has expired nothing says under which name.
+**Still open.** That delete by a former name. A lead: keep the stored `user_id` on an update.
 
-**Tests,** in `test_mem0.py`: `test_unmarked_memories_are_the_owners_during_a_second_re_key`, the two whose names end in `without_memories`, and the two that begin with `test_a_delete_by_a_former_name`, of which one is open.
+**Tests,** in `test_mem0.py`: `test_unmarked_memories_are_the_owners_during_a_second_re_key`, the two whose names end in `without_memories`, and `test_a_delete_by_a_former_name_takes_what_was_derived_from_an_expired_memory`, which is expected to fail.

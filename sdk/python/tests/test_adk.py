@@ -711,6 +711,59 @@ async def test_a_turn_may_delete_a_recalled_memory_and_an_unread_session(lethe, 
         raise refusal.__cause__ from None
 
 
+async def with_a_remembered_secret(lethe, owner):
+    """Returns the id of that memory too."""
+
+    async def earlier():
+        event = await adk.say(session := await adk.create("health"), SECRET)
+        await adk.memory.add_session_to_memory(session)
+        await adk.create("trip")
+        await adk.create("work")
+        return event.id
+
+    adk = Adk(lethe, owner)
+    return adk, await without_context(earlier())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the session that was read last guards it")
+@on_a_loop
+async def test_a_turn_adds_no_deleted_text_before_its_first_event(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk, _ = await with_a_remembered_secret(lethe, owner)
+    trip = await adk.get("trip")
+    assert trip
+    assert await adk.recall(SECRET)
+    assert await adk.get("work")
+    await without_context(adk.sessions.delete_session(**adk.user, session_id="health"))
+    with pytest.raises(StaleSessionError):
+        await adk.memory.add_memory(**adk.user, memories=[entry(SECRET)])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the delete counts as the turn's own")
+@on_a_loop
+async def test_a_siblings_delete_of_a_recalled_memory_ends_a_turn(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    async def turn():
+        await adk.say(trip, "Hi")
+        found.set_result(await adk.recall(SECRET))
+        await deleted.wait()
+        await adk.say(trip, SECRET)
+
+    async def command():
+        await found
+        await adk.memory.delete_memory(**adk.user, memory_id=id)
+        deleted.set()
+
+    adk, id = await with_a_remembered_secret(lethe, owner)
+    trip, work = await adk.get("trip"), await adk.get("work")
+    found, deleted = asyncio.Future(), asyncio.Event()
+    assert work
+    with pytest.raises(StaleSessionError):
+        await asyncio.gather(turn(), command())
+
+
 @on_a_loop
 async def test_another_requests_read_and_delete_spare_a_turn(lethe, other, owner):
     async def tidy():

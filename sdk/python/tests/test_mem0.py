@@ -1,7 +1,6 @@
 """mem0 beside its default store, and with several user_ids in one owner. mem0 is imported late."""
 
 import copy
-import hashlib
 import random
 import subprocess
 import threading
@@ -148,27 +147,11 @@ def test_a_delete_takes_the_unmarked_messages_of_a_renamed_owner_without_memorie
         assert not lethe.list(f"new-{ana}")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former name is a guest's, who has other anchors")
 def test_a_delete_by_a_former_name_takes_what_was_derived_from_an_expired_memory(tmp_path):
     with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0], version=2) as lethe:
         added = mem0_memories().of(lethe.user("old-ana", ttl=600)).add("Hi", user_id="old-ana", run_id="a", infer=False)
         derive_from_an_expired(lethe, "old-ana", added)
-        rename(url, "owners", "old-{id}", "new-{id}")
-        present, ids = mem0_memories().of(lethe.user("new-ana", ttl=600)), {"user_id": "new-ana", "run_id": "a"}
-        present.add("Bye", **ids, infer=False)
-        mem0_memories().of(lethe.user("new-ana"), user_id="old-ana").delete_all(run_id="a")
-        assert not lethe.get("new-ana", ["profile"], "health")
-        assert texts(present.get_all(filters=ids)) == ["Bye"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its anchors do not tell under which name it was saved")
-def test_a_delete_by_a_former_name_takes_that_of_a_memory_with_the_older_anchors(tmp_path):
-    """As the last package of store version 7 saved it."""
-    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(url := cluster.endpoints[0], version=2) as lethe:
-        anchor = ["mem0", "scopes"], hashlib.sha256(b'[null, "run_id=a"]').hexdigest()[:32]
-        value = {"data": "Hi", "user_id": "old-ana", "run_id": "a", "lethe:guest": False}
-        lethe.put("old-ana", *anchor, {}, ttl=600)
-        lethe.put("old-ana", ["mem0", "memories"], "hi", value, ttl=600, derived_from=[anchor])
-        derive_from_an_expired(lethe, "old-ana", {"results": [{"id": "hi"}]})
         rename(url, "owners", "old-{id}", "new-{id}")
         mem0_memories().of(lethe.user("new-ana"), user_id="old-ana").delete_all(run_id="a")
         assert not lethe.get("new-ana", ["profile"], "health")

@@ -12,7 +12,7 @@ import ast
 import hashlib
 import json
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from itertools import combinations
@@ -115,16 +115,12 @@ class Scope:
     def _anchors_of(self, value: Json) -> list[Name]:
         ids = sorted(_ids_in(value | {"user_id": None}))
         choices = (some for number in range(len(ids) + 1) for some in combinations(ids, number))
-        return [anchor for some in choices for anchor in self._anchors_for(some)]
+        return [self._anchor(some, is_guest=self._is_guest) for some in choices]
 
-    def _anchors_for(self, ids: Collection[str]) -> list[Name]:
-        """The owner has two, since after a re-key it may delete by its new name, or as a guest by this one.
-
-        They are hashes, since an ancestor's name lasts as long as what was derived from it.
-        """
-        whose = [self.user_id] if self._is_guest else [self.user_id, None]
-        scopes = (json.dumps([each, *sorted(ids)]) for each in whose)
-        return [(self._anchors, hashlib.sha256(scope.encode()).hexdigest()[:32]) for scope in scopes]
+    def _anchor(self, ids: Iterable[str], *, is_guest: bool) -> Name:
+        """It is a hash, since an ancestor's name lasts as long as what was derived from it."""
+        scope = json.dumps([self.user_id if is_guest else None, *sorted(ids)])
+        return self._anchors, hashlib.sha256(scope.encode()).hexdigest()[:32]
 
     def save_new(self, puts: Sequence[Put]) -> None:
         """Waits while another user_id, who has found itself alone, erases the collection."""
@@ -173,7 +169,8 @@ class Scope:
 
     def _erase_keys(self, ids: Json) -> None:
         """An add may draw a memory from those that are about to go, so this ends only once it finds none."""
-        anchors = self._anchors_for(_ids_in(ids))
+        # The owner may have saved as a guest, while it had another name.
+        anchors = {self._anchor(_ids_in(ids), is_guest=is_guest) for is_guest in (self._is_guest, True)}
         for _ in range(_MOST_PASSES):
             names = [*((each.namespace, each.key) for each in self._records(ids)), *anchors]
             if not (erases := [EraseKey(*name) for name in names]):

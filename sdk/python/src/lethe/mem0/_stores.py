@@ -26,7 +26,7 @@ Filters = Mapping[str, Any] | None
 Readings = Sequence[Iterable[Memory]]
 
 _MOST_SOURCES = 256  # of a record
-_MESSAGES_AT_ONCE = 3  # a request may trace 8,192 sources and ancestors, and a memory has up to eight
+_MESSAGES_AT_ONCE = 5  # a request may trace 8,192 sources and ancestors, and a memory has up to four
 _TEXTS = ("data", "text_lemmatized")  # the other fields are ids, times and the metadata
 _MOST_CHARACTERS = 100_000  # of a message, so that it fits in a record; the model sees only its beginning
 
