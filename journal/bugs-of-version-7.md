@@ -282,6 +282,14 @@ Nobody has attacked the child's shorter rest or the repeated question of a trial
 Of 5,000 new seeds, in five ranges and with mixed versions among them, 4,999 passed. The other showed [a bug](bugs/a-lost-question-holds-up-a-new-target.md), and passes with its fix. They ran before the last three fixes.
 The 20 scripts of the swap, the entries and the restores held three times at `ef617add`.
 
+**The promise check did not hold there,** in one run each with a repair and with S3, on crowded cores (seed 7, 200 calls a second, 60 s). There was no time to confirm these readings, or to repeat the runs.
+
+| Run | Violation | By reading the record |
+|---|---|---|
+| Repair | A put has the revision after an erase's batch, and the epoch before it | The target was away, and the erase unconfirmed, so this looks like the lowered epoch that the manual allows |
+| Repair | Four keyed writes were taken for retries, though no write of their owners had been missed. The two that were shown are reopenings. | A needless refusal. It may be the price of the fix for second repairs. |
+| S3 | Two checks in repeated batches gave "a wrong result" | Each has the revision and deadline of a put that had applied. The checker seems to have left that put out of its order. |
+
 ### Tests that were replaced
 
 [Another page](eased-tests.md) has the older eased tests, and [one the promises](promises-restored.md): of 36 that were weaker, 21 hold, four hold but for one case, and 11 are listed as bugs.
@@ -314,3 +322,4 @@ The 20 scripts of the swap, the entries and the restores held three times at `ef
 - The work was gathered on a branch, which was red for most of an hour while the tests moved to floor 7. The deletion of floor 6 broke the simulator's old seeds, and the shard's model tests.
 - The first run of the planted bugs left two uncaught: one by a seed that failed without it, and one that a swap hides.
 - The first full CI, at `da369395`, failed by seed 1215, which showed [an older bug](bugs/child-rested-after-overtaking-its-parent.md) once more. It may be the batch that once lost its read outside any fault.
+- The second full CI passed at `ef617add`. mem0's anchors were undone after it, five minutes past the time for the last change of code.
